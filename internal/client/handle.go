@@ -35,8 +35,8 @@ type Handle struct {
 	wrote      atomic.Bool // or truncated
 	wroteBytes atomic.Bool
 	// unfinished says that it has created, truncated or written the file since its last close or the file's last sync.
-	// That and closedBefore are guarded by file.mu.
-	unfinished, closedBefore bool
+	// keepsMap says that its opener had the file mapped at the last sync. These three are guarded by file.mu.
+	unfinished, closedBefore, keepsMap bool
 	// writesProgram says that it is counted in draft.programWriters.
 	writesProgram atomic.Bool
 	// metLock says that its latest question about an exclusive lock, or try for one, found another in the way.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -152,21 +153,62 @@ type Closing struct {
 func (h *Handle) Closes(isLast func(Closing) bool) {
 	f := h.file
 	f.mu.Lock()
-	unfinished, closing := h.unfinished, Closing{h.opener.Thread, h.wroteBytes.Load() && !h.closedBefore}
+	unfinished, closing := h.unfinished, Closing{h.opener.Thread, h.wroteBytes.Load() && !h.closedBefore && !h.keepsMap}
 	h.closedBefore = true
 	f.mu.Unlock()
 	if unfinished && isLast(closing) {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		h.unfinished = false
+		h.noteFinished()
 	}
+}
+
+// unfinishedHandles returns those that hold the intent, and whether the file may have a map that can be stored to.
+func (f *file) unfinishedHandles() (handles []*Handle, mapped bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.draft == nil {
+		return nil, false
+	}
+	return slices.DeleteFunc(slices.Clone(f.draft.handles), func(h *Handle) bool { return !h.unfinished }), f.draft.mapped
+}
+
+// NoteMaps must come before the Sync of fsync(2) or msync(2). A store to a map makes no request that could bring
+// the intent back, so a sync does not finish a handle whose opener still has the file mapped.
+func (h *Handle) NoteMaps(hasMap func(opener uint32) bool) {
+	handles, mapped := h.file.unfinishedHandles()
+	for _, other := range handles {
+		keeps := mapped && other.flags&syscall.O_ACCMODE == syscall.O_RDWR && hasMap(other.opener.Thread)
+		h.file.mu.Lock()
+		other.keepsMap = keeps
+		h.file.mu.Unlock()
+	}
+}
+
+// FinishSynced follows a syncfs(2) that has succeeded. That counts as a file's own sync only for a handle whose opener has called it.
+func (c *Client) FinishSynced(ctx context.Context, isCaller func(opener uint32, file paddock.Inode) bool) {
+	var finishes sync.WaitGroup
+	for _, f := range c.files.all() {
+		handles, _ := f.unfinishedHandles()
+		for _, h := range handles {
+			if isCaller(h.opener.Thread, f.inode) {
+				h.noteFinished()
+				finishes.Go(func() { _ = h.draft.finish(ctx) }) // a failure is of later writes, and for their own handles
+			}
+		}
+	}
+	finishes.Wait()
+}
+
+func (h *Handle) noteFinished() {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	h.unfinished = false
 }
 
 // sync is flush for fsync(2), which finishes every handle's writes so far.
 func (d *draft) sync(ctx context.Context) error {
 	d.file.mu.Lock()
 	for _, h := range d.handles {
-		h.unfinished = false
+		h.unfinished = h.unfinished && h.keepsMap
 	}
 	d.file.mu.Unlock()
 	return d.finish(ctx)

@@ -47,5 +47,6 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	f.record.Locked()
 	fs.handBack(&r, f, true)
+	f.NoteMaps(func(opener uint32) bool { return fs.hasMap(opener, f.Inode()) })
 	return r.endChange(cmp.Or(f.record.TakeStores(r.ctx, 0, math.MaxInt64), f.Sync(r.ctx)))
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // A new name must not overtake the bytes that were written before it. Otherwise a file that is renamed
@@ -83,25 +82,4 @@ func (r *request) closer() client.Closer {
 		return client.Listens
 	}
 	return client.GoesOn
-}
-
-// isLastClose reports whether a close ends the writing of its open file. FUSE tells that only by a RELEASE, after the close has returned.
-// A wrong no costs an error if the mount dies before that comes. After a wrong yes, the next write stores the intent again.
-func (r *request) isLastClose(closing client.Closing) bool {
-	t := r.thread()
-	process, file := proc.Process{PID: uint32(t)}, proc.File{Device: r.fs.number, Inode: uint64(r.inode)}
-	switch {
-	case uint32(t) != closing.Opener && !process.Has(proc.Thread(closing.Opener)):
-		return false // the descriptor was inherited
-	case closing.Plain:
-		return true
-	case t == 0 || t.IsExecuting():
-		return false
-	}
-	has, known := process.HasOpen(file.Device, file.Inode)
-	if has || !known {
-		return false
-	}
-	_, maps := proc.MapsOf(t, file)
-	return !maps
 }
