@@ -35,5 +35,9 @@ func (s *status) lossLimit() string {
 			replicas = min(replicas, len(p.Replicas))
 		}
 	}
-	return lossLimit(servers, replicas)
+	limit := lossLimit(servers, replicas)
+	if limit != "" && s.GrowthHeldUp != "" {
+		limit += " Partitions get no more replicas, since " + s.GrowthHeldUp + "."
+	}
+	return limit
 }

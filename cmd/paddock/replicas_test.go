@@ -22,11 +22,11 @@ func TestTheDefaultShapeOutlastsAnyMinority(t *testing.T) {
 }
 
 func TestStatusSaysHowManyLossesFewerReplicasOutlast(t *testing.T) {
-	s := &status{Partitions: []partitionStatus{{Replicas: make([]string, 5)}}}
+	s := &status{Partitions: []partitionStatus{{Replicas: make([]string, 5)}}, GrowthHeldUp: "meta7 is down"}
 	for range 7 {
 		s.Servers = append(s.Servers, serverStatus{Role: cluster.RoleMeta})
 	}
-	if said := s.lossLimit(); !strings.Contains(said, "2 of its 7") {
+	if said := s.lossLimit(); !strings.Contains(said, "2 of its 7") || !strings.Contains(said, "meta7 is down") {
 		t.Errorf("it says %q", said)
 	}
 }

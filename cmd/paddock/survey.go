@@ -61,6 +61,8 @@ type status struct {
 	Backup *backupStatus `json:"backup,omitempty"`
 	// AwaitsRepair says that the metadata has gone back in time, and fsck has yet to repair the files.
 	AwaitsRepair bool `json:"awaits_repair,omitempty"`
+	// GrowthHeldUp says why partitions are not given the further replicas that they are due.
+	GrowthHeldUp string `json:"growth_held_up,omitempty"`
 	// Trash is nil unless "paddock status" asks.
 	Trash *trashStatus `json:"trash,omitempty"`
 	// Problems each say what is wrong, and what to do.
@@ -254,6 +256,7 @@ func (c *console) askMembers(ctx context.Context, s *status) {
 			newest.Members = append(newest.Members, store.MemberStatus{Name: server.Name, Addr: server.Addr})
 		}
 	}
+	s.GrowthHeldUp = newest.GrowthHeldUp
 	for _, m := range newest.Members {
 		// A partition whose replicas nobody has told of may be on any server.
 		mayHold := func(p partitionStatus) bool { return len(p.Replicas) == 0 || slices.Contains(p.Replicas, m.Name) }

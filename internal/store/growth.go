@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -8,25 +9,53 @@ import (
 )
 
 // canAllTakeReplicas reports whether every server that could be given a replica is fit for one.
-func canAllTakeReplicas(status *Status) bool {
-	return !slices.ContainsFunc(status.Members, func(m MemberStatus) bool { return !m.Draining && !m.Lost && (!m.Up || m.Full) })
+func canAllTakeReplicas(status *Status) bool { return unfitServer(status) == "" }
+
+// unfitServer names a server that could be given a replica and is not fit for one, if there is any.
+func unfitServer(status *Status) string {
+	for _, m := range status.Members {
+		switch {
+		case m.Draining || m.Lost:
+		case !m.Up:
+			return m.Name + " is down"
+		case m.Full:
+			return m.Name + " is nearly out of disk"
+		}
+	}
+	return ""
+}
+
+// unheardServer names a server of r that the status lacks, if there is any.
+func unheardServer(r *host.Roster, status *Status) string {
+	for _, server := range r.Servers {
+		if !server.Removed && !slices.ContainsFunc(status.Members, func(m MemberStatus) bool { return m.Name == server.Name }) {
+			return server.Name + " has yet to answer"
+		}
+	}
+	return ""
 }
 
 // grown returns the next roster if partitions are due more replicas, and otherwise r. More must not fill a disk, nor make a failure domain vital.
-func (s *Store) grown(r *host.Roster, status *Status) *host.Roster {
-	isUnheard := func(server host.Server) bool {
-		return !server.Removed && !slices.ContainsFunc(status.Members, func(m MemberStatus) bool { return m.Name == server.Name })
+// If they are due more than it gives them, it says why.
+func (s *Store) grown(r *host.Roster, status *Status) (_ *host.Roster, heldUp string) {
+	growths := r.Growths()
+	if !s.config.ReplicasGrow || len(growths) == 0 {
+		return r, ""
 	}
-	if !s.config.ReplicasGrow || !canAllTakeReplicas(status) || slices.ContainsFunc(r.Servers, isUnheard) {
-		return r
+	if why := cmp.Or(unfitServer(status), unheardServer(r, status)); why != "" {
+		return r, why
 	}
-	for _, next := range r.Growths() {
+	for _, next := range growths {
 		next = s.separated(next)
-		if next.Fits(status) && (s.config.DomainOf == nil || !next.Endangers(s.separated(r), s.config.DomainOf)) {
-			return next
+		if name := next.Overfills(status); name != "" {
+			heldUp = name + " lacks room for twice the metadata that it would be given"
+		} else if s.config.DomainOf != nil && next.Endangers(s.separated(r), s.config.DomainOf) {
+			heldUp = "one failure domain would have a majority of them; add a metadata server in another"
+		} else {
+			return next, heldUp
 		}
 	}
-	return r
+	return r, heldUp
 }
 
 // sparing is the roster that a drain starts from. Of an even number of replicas one failure domain may have half, and then fewer are safer.
@@ -45,10 +74,14 @@ func (s *Store) sparing(r *host.Roster, name string) *host.Roster {
 
 // growReplicas runs at each roll call, and not when a server is added, since that may never answer. If it fails, the next roll call tries again.
 func (s *Store) growReplicas(ctx context.Context, status *Status) {
-	if present, err := s.host.Roster(ctx); err != nil || s.grown(present, status) == present {
+	grow := func(r *host.Roster) *host.Roster {
+		next, _ := s.grown(r, status)
+		return next
+	}
+	if present, err := s.host.Roster(ctx); err != nil || grow(present) == present {
 		return
 	}
-	err := s.changeRoster(ctx, func(r *host.Roster) (*host.Roster, error) { return s.grown(r, status), nil })
+	err := s.changeRoster(ctx, func(r *host.Roster) (*host.Roster, error) { return grow(r), nil })
 	if err == nil {
 		s.config.Log.Info("each partition will be given more replicas, so that any minority of the metadata servers may be lost")
 	}
@@ -62,7 +95,9 @@ func (s *Store) status(ctx context.Context) (*Status, error) {
 	}
 	status, err := s.host.Status(ctx)
 	if err == nil {
-		status.Moves += (s.grown(roster, status).Replicas() - roster.Replicas()) * len(status.Partitions)
+		var next *host.Roster
+		next, status.GrowthHeldUp = s.grown(roster, status)
+		status.Moves += (next.Replicas() - roster.Replicas()) * len(status.Partitions)
 	}
 	return status, err
 }

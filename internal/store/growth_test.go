@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/rand"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,6 +80,15 @@ func (c *cluster) expectToSettleAt(replicas int) {
 	}
 }
 
+func (c *cluster) expectGrowthHeldUpBy(reason string) {
+	c.t.Helper()
+	for _, s := range c.servers {
+		if status, err := s.store().status(c.t.Context()); err != nil || !strings.Contains(status.GrowthHeldUp, reason) {
+			c.t.Errorf("wanted to hear %q, and the status is %+v, with %v", reason, status, err)
+		}
+	}
+}
+
 func TestReplicasGrowOnlyWhereTheyFit(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
@@ -96,6 +106,7 @@ func TestReplicasGrowOnlyWhereTheyFit(t *testing.T) {
 		fifth.usage.Store(&vfs.DiskUsage{TotalBytes: 600 << 10, AvailBytes: 600 << 10})
 		c.add(fourth, fifth)
 		c.expectToSettleAt(3)
+		c.expectGrowthHeldUpBy("meta5 lacks room")
 		fifth.usage.Store(&vfs.DiskUsage{TotalBytes: 16 << 20, AvailBytes: 16 << 20})
 		c.expectToSettleAt(5)
 	})
@@ -109,6 +120,7 @@ func TestGrowthGivesNoRackAMajority(t *testing.T) {
 		c.boot()
 		c.add(c.newServer(), c.newServer())
 		c.expectToSettleAt(3)
+		c.expectGrowthHeldUpBy("failure domain")
 		c.add(c.newServer())
 		c.expectToSettleAt(5)
 	})

@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -35,8 +36,8 @@ func (r *Roster) grownTo(replicas int, active []ServerID) *Roster {
 	return next
 }
 
-// Fits reports whether each server has room for the replicas that r gives it and it lacks. They count twice, since compactions need as much again.
-func (r *Roster) Fits(status *Status) bool {
+// Overfills names a server that has no room for the replicas that r gives it and it lacks, if there is one. They count twice, since compactions need as much again.
+func (r *Roster) Overfills(status *Status) string {
 	needs := map[string]int64{}
 	for p, place := range r.Placement {
 		for _, id := range place {
@@ -45,12 +46,12 @@ func (r *Roster) Fits(status *Status) bool {
 			}
 		}
 	}
-	for name, bytes := range needs {
-		if status.spareBytes[name] <= bytes {
-			return false
+	for _, name := range slices.Sorted(maps.Keys(needs)) {
+		if status.spareBytes[name] <= needs[name] {
+			return name
 		}
 	}
-	return true
+	return ""
 }
 
 // Sparing returns r, unless no other server could take over the named one's replicas, and partitions have

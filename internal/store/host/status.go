@@ -15,6 +15,8 @@ type Status struct {
 	Partitions []PartitionStatus
 	// Moves is how many replicas have yet to reach the server where they belong.
 	Moves int
+	// GrowthHeldUp says why partitions are not given the further replicas that they are due, if that is so.
+	GrowthHeldUp string
 
 	// These are not sent. Sizes has the bytes of each partition's largest replica, and spareBytes is as in each server's report.
 	sizes      []int64

@@ -325,9 +325,9 @@ func (z *PartitionStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
+	// map header, size 4
 	// string "Members"
-	o = append(o, 0x83, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+	o = append(o, 0x84, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
 	for za0001 := range z.Members {
 		o, err = z.Members[za0001].MarshalMsg(o)
@@ -349,6 +349,9 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Moves"
 	o = append(o, 0xa5, 0x4d, 0x6f, 0x76, 0x65, 0x73)
 	o = msgp.AppendInt(o, z.Moves)
+	// string "GrowthHeldUp"
+	o = append(o, 0xac, 0x47, 0x72, 0x6f, 0x77, 0x74, 0x68, 0x48, 0x65, 0x6c, 0x64, 0x55, 0x70)
+	o = msgp.AppendString(o, z.GrowthHeldUp)
 	return
 }
 
@@ -422,6 +425,12 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Moves")
 				return
 			}
+		case "GrowthHeldUp":
+			z.GrowthHeldUp, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "GrowthHeldUp")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -444,6 +453,6 @@ func (z *Status) Msgsize() (s int) {
 	for za0002 := range z.Partitions {
 		s += z.Partitions[za0002].Msgsize()
 	}
-	s += 6 + msgp.IntSize
+	s += 6 + msgp.IntSize + 13 + msgp.StringPrefixSize + len(z.GrowthHeldUp)
 	return
 }
