@@ -101,15 +101,10 @@ func (r *removal) removeDir(parent *os.File, name string) {
 
 // empty fails only if the directory cannot be read.
 func (r *removal) empty(parent *os.File, name string) error {
-	fd, err := 0, error(unix.EINTR)
-	for err == unix.EINTR {
-		fd, err = unix.Openat2(int(parent.Fd()), name,
-			&unix.OpenHow{Flags: unix.O_DIRECTORY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_XDEV | unix.RESOLVE_NO_SYMLINKS})
-	}
+	dir, err := mount.OpenSubdirectory(parent, name)
 	if err != nil {
 		return err
 	}
-	dir := os.NewFile(uintptr(fd), filepath.Join(parent.Name(), name))
 	defer dir.Close()
 	var below sync.WaitGroup
 	defer below.Wait()

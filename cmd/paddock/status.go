@@ -54,6 +54,7 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			console.askVersions(inTime, status)
 			status.FoundLoss, status.Backup = <-foundLoss, <-openBackup
 			status.Trash = <-trash
+			status.adviseOnTrash()
 			if err := output.print(status, func(w io.Writer) { status.describe(w, allMounts) }); err != nil {
 				return err
 			}

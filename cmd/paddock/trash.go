@@ -33,7 +33,7 @@ func newTrashCommand() *cobra.Command {
 		Example: `  paddock trash set /mnt/farm/shows --keep 24h
   paddock trash restore /mnt/farm/shows/lantern/sh010`,
 	}
-	command.AddCommand(newTrashSetCommand(), newTrashListCommand(), newTrashRestoreCommand())
+	command.AddCommand(newTrashSetCommand(), newTrashListCommand(), newTrashRestoreCommand(), newTrashPurgeCommand())
 	return command
 }
 
@@ -97,7 +97,7 @@ func newTrashListCommand() *cobra.Command {
 		Example: `  paddock trash list /mnt/farm/shows/lantern`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			path, keep, err := findTrash(command.Context(), args[0])
+			path, keep, err := findTrash(command.Context(), args[0], isInTrash)
 			if err != nil {
 				return err
 			}
@@ -160,7 +160,7 @@ It exits with 1 unless all of that is back, and says what is not. If it is inter
 			} else if options.Since, err = parseMoment("since", since); err != nil {
 				return err
 			}
-			path, _, err := findTrash(command.Context(), args[0])
+			path, _, err := findTrash(command.Context(), args[0], isInTrash)
 			if err != nil {
 				return err
 			}
@@ -205,8 +205,17 @@ func parseMoment(flag, text string) (int64, error) {
 	return moment.UnixNano(), nil
 }
 
+// A linkRule says whether a symbolic link at the very end of a path stands for itself, and is not followed.
+type linkRule func(ctx context.Context, link string, hasSlash bool) (stays bool, err error)
+
+// isInTrash keeps a link if the trash has something of that name, which may be what is wanted.
+// Before a last slash that must be a directory, as in a listing.
+func isInTrash(ctx context.Context, link string, hasSlash bool) (bool, error) {
+	return trash.Has(ctx, mount.Trash{}, link, hasSlash)
+}
+
 // findTrash returns a path in the form that package trash needs, and the policy of the nearest directory that exists.
-func findTrash(ctx context.Context, given string) (path string, keep time.Duration, err error) {
+func findTrash(ctx context.Context, given string, atEnd linkRule) (path string, keep time.Duration, err error) {
 	if path = given; !filepath.IsAbs(given) {
 		working, err := syscall.Getwd()
 		if err != nil {
@@ -217,7 +226,7 @@ func findTrash(ctx context.Context, given string) (path string, keep time.Durati
 		}
 		path = working + "/" + given
 	}
-	path, err = followLinks(ctx, path)
+	path, err = followLinks(ctx, path, atEnd)
 	for dir := path; err == nil; dir = filepath.Dir(dir) {
 		isDir, absence := mount.Trash{}.IsDir(dir)
 		if !errors.Is(absence, syscall.ENOENT) && !errors.Is(absence, syscall.ENOTDIR) {
@@ -237,9 +246,7 @@ func findTrash(ctx context.Context, given string) (path string, keep time.Durati
 const maxLinks = 40
 
 // followLinks resolves an absolute path, even through links to what has been deleted.
-// A link at its very end is not followed if the trash has something of that name, which may be what is wanted.
-// Before a last slash that must be a directory, as in a listing.
-func followLinks(ctx context.Context, path string) (resolved string, _ error) {
+func followLinks(ctx context.Context, path string, atEnd linkRule) (resolved string, _ error) {
 	resolved = "/"
 	for names, links := strings.Split(path, "/"), 0; len(names) > 0; {
 		next := filepath.Join(resolved, names[0])
@@ -247,7 +254,7 @@ func followLinks(ctx context.Context, path string) (resolved string, _ error) {
 		target, err := os.Readlink(next)
 		stays := err != nil
 		if !stays && strings.Join(names, "") == "" {
-			if stays, err = trash.Has(ctx, mount.Trash{}, next, len(names) > 0); err != nil {
+			if stays, err = atEnd(ctx, next, len(names) > 0); err != nil {
 				return "", err
 			}
 		}

@@ -42,14 +42,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: '{{ $labels.server }} is nearly out of disk.'
-          action: 'Give it more room, or delete files.'
+          action: 'Give it more room, or delete files. What the trash holds is freed by "paddock trash purge".'
       - alert: PaddockIsFillingUp
         expr: 1 - sum(paddock_block_free_bytes) / sum(paddock_block_used_bytes + paddock_block_pinned_bytes + paddock_block_free_bytes) > 0.85
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: 'The block servers are {{ $value | humanizePercentage }} full.'
-          action: 'Delete files, or add a block server.'
+          action: 'Delete files, or add a block server. What the trash holds is freed by "paddock trash purge".'
       - alert: PaddockFenceIsStuck
         expr: min(paddock_cluster_mounts{state="fencing"}) > 0
         for: 2m

@@ -10,13 +10,14 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:4096
-//msgp:vartuple SetTrashRequest SetTrashReply TrashName ListTrashRequest ListTrashReply TrashEntry RestoreRequest
+//msgp:vartuple SetTrashRequest SetTrashReply TrashName ListTrashRequest ListTrashReply TrashEntry RestoreRequest PurgeRequest PurgeReply DeletedDir PurgeOrder PurgeReport Unpurged
 
 // These calls go to the leader of Dir's partition.
 var (
 	SetTrash  = fileMethod[SetTrashRequest, SetTrashReply](460, "SetTrash")
 	ListTrash = fileMethod[ListTrashRequest, ListTrashReply](461, "ListTrash")
 	Restore   = fileMethod[RestoreRequest, Attr](462, "Restore")
+	Purge     = fileMethod[PurgeRequest, PurgeReply](463, "Purge")
 )
 
 // MaxKeep is the longest that the trash keeps anything.
@@ -66,6 +67,10 @@ type ListTrashReply struct {
 	ThinnedThrough, WithheldThrough int64
 	// These are as in schema.TrashState.
 	ExpiredThrough, ExpiredBeside int64
+	// Withholds says that the page leaves out entries, whether or not their names are in use again.
+	Withholds bool
+	// An older format may have deleted from it with its trash off, unrecorded. Whatever that format deleted by DoubtedThrough may have gone with those.
+	DoubtedThrough int64
 }
 
 // A TrashEntry describes what was deleted.
@@ -77,6 +82,8 @@ type TrashEntry struct {
 	Size      uint64
 	// DirMtime is its directory's from just before.
 	DirMtime int64
+	// RecordsUnkept is as in schema.TrashEntry.
+	RecordsUnkept bool
 }
 
 // IsDir reports whether it is a directory.
@@ -103,3 +110,56 @@ const ErrOtherPermissions = syscall.EXDEV
 
 // ErrSuperseded is EEXIST for a name that a later version has been restored to.
 const ErrSuperseded = syscall.EALREADY
+
+// MaxPurgeEntries is how many one PurgeRequest may name.
+const MaxPurgeEntries = 64
+
+// A PurgeRequest drops trash entries of Dir, or of the deleted directory that Via leads to from there.
+type PurgeRequest struct {
+	Change
+	Dir paddock.Inode
+	Via []TrashName
+	// IsDeleted makes the request fail with ENOENT unless Dir is still in the trash.
+	IsDeleted bool
+	Entries   []TrashName
+}
+
+// A PurgeReply counts the entries that were dropped, and the bytes of the files that nothing keeps any more.
+type PurgeReply struct {
+	Entries, Bytes uint64
+	// NotEmpty has the directories that stay until their own trash is purged.
+	NotEmpty []DeletedDir
+	// Withholds says that some entry is not the caller's to purge.
+	Withholds bool
+}
+
+// A DeletedDir is a directory in the trash.
+type DeletedDir struct {
+	TrashName
+	Inode paddock.Inode
+}
+
+// A PurgeOrder is what a user asks of a mount, about an open directory. Via and Only are as in a ListTrashRequest, and Permit as in a RestoreRequest.
+type PurgeOrder struct {
+	Via          []TrashName
+	Only, Permit string
+}
+
+// A PurgeReport is the mount's answer. Errno, unless it is zero, says why it stopped early.
+type PurgeReport struct {
+	Entries, Bytes uint64
+	Left           []Unpurged
+	Errno          uint32
+}
+
+// An Unpurged is a directory with trash in or below it that is damaged, or else is not the caller's. Path leads there from the order's directory.
+type Unpurged struct {
+	Path      string
+	IsDamaged bool
+}
+
+// A PurgeOrder that stops with ErrPurgePaused is to be given again, and one that stops with ErrNeedsPermit is to be given with a permit.
+const (
+	ErrPurgePaused = syscall.EINPROGRESS
+	ErrNeedsPermit = syscall.ENOKEY
+)

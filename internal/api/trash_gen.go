@@ -12,10 +12,96 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *DeletedDir) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.TrashName.Name)
+	o = msgp.AppendInt64(o, z.TrashName.Deleted)
+	o, err = z.Inode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Inode")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeletedDir) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TrashName")
+			return
+		}
+		for zb0002 > 0 {
+			z.TrashName.Name, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TrashName", "Name")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.TrashName.Deleted, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TrashName", "Deleted")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Inode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DeletedDir) Msgsize() (s int) {
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.TrashName.Name) + msgp.Int64Size + z.Inode.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ListTrashReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		o, err = z.Entries[za0001].MarshalMsg(o)
@@ -38,6 +124,8 @@ func (z *ListTrashReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.WithheldThrough)
 	o = msgp.AppendInt64(o, z.ExpiredThrough)
 	o = msgp.AppendInt64(o, z.ExpiredBeside)
+	o = msgp.AppendBool(o, z.Withholds)
+	o = msgp.AppendInt64(o, z.DoubtedThrough)
 	return
 }
 
@@ -191,6 +279,22 @@ func (z *ListTrashReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Withholds, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Withholds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DoubtedThrough, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DoubtedThrough")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -209,7 +313,7 @@ func (z *ListTrashReply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += 1 + msgp.StringPrefixSize + len(z.Last.Name) + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size + 1 + msgp.StringPrefixSize + len(z.RestoredFrom.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s += 1 + msgp.StringPrefixSize + len(z.Last.Name) + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size + 1 + msgp.StringPrefixSize + len(z.RestoredFrom.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
 	return
 }
 
@@ -380,6 +484,537 @@ func (z *ListTrashRequest) Msgsize() (s int) {
 		s += 1 + msgp.StringPrefixSize + len(z.Via[za0001].Name) + msgp.Int64Size
 	}
 	s += msgp.StringPrefixSize + len(z.Only) + 1 + msgp.StringPrefixSize + len(z.After.Name) + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PurgeOrder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Via)))
+	for za0001 := range z.Via {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Via[za0001].Name)
+		o = msgp.AppendInt64(o, z.Via[za0001].Deleted)
+	}
+	o = msgp.AppendString(o, z.Only)
+	o = msgp.AppendString(o, z.Permit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PurgeOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Via")
+			return
+		}
+		if zb0002 > z81f78874limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Via) >= int(zb0002) {
+			z.Via = (z.Via)[:zb0002]
+		} else {
+			z.Via = make([]TrashName, zb0002)
+		}
+		for za0001 := range z.Via {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Via", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Via[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Via", za0001, "Name")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Via[za0001].Deleted, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Via", za0001, "Deleted")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Only, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Only")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Permit, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Permit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PurgeOrder) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Via {
+		s += 1 + msgp.StringPrefixSize + len(z.Via[za0001].Name) + msgp.Int64Size
+	}
+	s += msgp.StringPrefixSize + len(z.Only) + msgp.StringPrefixSize + len(z.Permit)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PurgeReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Entries)
+	o = msgp.AppendUint64(o, z.Bytes)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NotEmpty)))
+	for za0001 := range z.NotEmpty {
+		o, err = z.NotEmpty[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "NotEmpty", za0001)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Withholds)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PurgeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Entries, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NotEmpty")
+			return
+		}
+		if zb0002 > z81f78874limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.NotEmpty) >= int(zb0002) {
+			z.NotEmpty = (z.NotEmpty)[:zb0002]
+		} else {
+			z.NotEmpty = make([]DeletedDir, zb0002)
+		}
+		for za0001 := range z.NotEmpty {
+			bts, err = z.NotEmpty[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NotEmpty", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Withholds, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Withholds")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PurgeReply) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.NotEmpty {
+		s += z.NotEmpty[za0001].Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PurgeReport) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Entries)
+	o = msgp.AppendUint64(o, z.Bytes)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Left)))
+	for za0001 := range z.Left {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Left[za0001].Path)
+		o = msgp.AppendBool(o, z.Left[za0001].IsDamaged)
+	}
+	o = msgp.AppendUint32(o, z.Errno)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PurgeReport) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Entries, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Left")
+			return
+		}
+		if zb0002 > z81f78874limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Left) >= int(zb0002) {
+			z.Left = (z.Left)[:zb0002]
+		} else {
+			z.Left = make([]Unpurged, zb0002)
+		}
+		for za0001 := range z.Left {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Left", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Left[za0001].Path, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Left", za0001, "Path")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Left[za0001].IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Left", za0001, "IsDamaged")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Errno, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Errno")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PurgeReport) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Left {
+		s += 1 + msgp.StringPrefixSize + len(z.Left[za0001].Path) + msgp.BoolSize
+	}
+	s += msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *PurgeRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Change.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Change")
+		return
+	}
+	o, err = z.Dir.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Dir")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Via)))
+	for za0001 := range z.Via {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Via[za0001].Name)
+		o = msgp.AppendInt64(o, z.Via[za0001].Deleted)
+	}
+	o = msgp.AppendBool(o, z.IsDeleted)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
+	for za0002 := range z.Entries {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Entries[za0002].Name)
+		o = msgp.AppendInt64(o, z.Entries[za0002].Deleted)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *PurgeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Change.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Change")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Dir.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dir")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Via")
+			return
+		}
+		if zb0002 > z81f78874limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Via) >= int(zb0002) {
+			z.Via = (z.Via)[:zb0002]
+		} else {
+			z.Via = make([]TrashName, zb0002)
+		}
+		for za0001 := range z.Via {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Via", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Via[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Via", za0001, "Name")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Via[za0001].Deleted, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Via", za0001, "Deleted")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDeleted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDeleted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Entries")
+			return
+		}
+		if zb0004 > z81f78874limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Entries) >= int(zb0004) {
+			z.Entries = (z.Entries)[:zb0004]
+		} else {
+			z.Entries = make([]TrashName, zb0004)
+		}
+		for za0002 := range z.Entries {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Entries", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				z.Entries[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entries", za0002, "Name")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Entries[za0002].Deleted, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Entries", za0002, "Deleted")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *PurgeRequest) Msgsize() (s int) {
+	s = 1 + z.Change.Msgsize() + z.Dir.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Via {
+		s += 1 + msgp.StringPrefixSize + len(z.Via[za0001].Name) + msgp.Int64Size
+	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Entries {
+		s += 1 + msgp.StringPrefixSize + len(z.Entries[za0002].Name) + msgp.Int64Size
+	}
 	return
 }
 
@@ -715,8 +1350,8 @@ func (z *SetTrashRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TrashEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.TrashName.Name)
@@ -731,6 +1366,7 @@ func (z *TrashEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint64(o, z.Size)
 	o = msgp.AppendInt64(o, z.DirMtime)
+	o = msgp.AppendBool(o, z.RecordsUnkept)
 	return
 }
 
@@ -825,6 +1461,14 @@ func (z *TrashEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecordsUnkept, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordsUnkept")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -839,7 +1483,7 @@ func (z *TrashEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TrashEntry) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.TrashName.Name) + msgp.Int64Size + z.Cause.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.TrashName.Name) + msgp.Int64Size + z.Cause.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize
 	return
 }
 
@@ -893,5 +1537,58 @@ func (z *TrashName) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z TrashName) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Unpurged) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Path)
+	o = msgp.AppendBool(o, z.IsDamaged)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Unpurged) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Path, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Path")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsDamaged, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsDamaged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Unpurged) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Path) + msgp.BoolSize
 	return
 }

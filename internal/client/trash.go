@@ -15,9 +15,8 @@ func (c *Client) SetTrash(ctx context.Context, who Caller, request api.SetTrashR
 
 // ListTrash returns a page of a directory's trash, which is empty only at the end. It names no entry that the caller may not see.
 func (c *Client) ListTrash(ctx context.Context, who Caller, request api.ListTrashRequest) (*api.ListTrashReply, error) {
-	request.Caller = api.Caller{UserNamespace: who.userNamespace()} // at once, since entries are left out with no refusal
 	for withheld := int64(0); ; {
-		reply, err := askAs(ctx, c, who, request.Dir.Partition(), api.ListTrash, &request, &request.Caller)
+		reply, err := c.listTrashPage(ctx, who, request)
 		if err != nil {
 			return nil, err
 		}
@@ -28,6 +27,11 @@ func (c *Client) ListTrash(ctx context.Context, who Caller, request api.ListTras
 			return reply, nil
 		}
 	}
+}
+
+func (c *Client) listTrashPage(ctx context.Context, who Caller, request api.ListTrashRequest) (*api.ListTrashReply, error) {
+	request.Caller = api.Caller{UserNamespace: who.userNamespace()} // at once, since entries are left out with no refusal
+	return askAs(ctx, c, who, request.Dir.Partition(), api.ListTrash, &request, &request.Caller)
 }
 
 // Restore takes one entry out of the trash.

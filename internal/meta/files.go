@@ -80,6 +80,7 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.SetTrash.Handle(server, f.setTrash)
 	api.ListTrash.Handle(server, f.listTrash)
 	api.Restore.Handle(server, f.restore)
+	api.Purge.Handle(server, f.purge)
 
 	api.SetLock.Handle(server, f.setLock)
 	api.TestLock.Handle(server, f.testLock)

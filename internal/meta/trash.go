@@ -56,6 +56,11 @@ func (f *files) restore(ctx context.Context, r *api.RestoreRequest) (*api.Attr, 
 	return alter(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) { return c.Restore(r) })
 }
 
+// purge needs no room, since it is how room is made.
+func (f *files) purge(ctx context.Context, r *api.PurgeRequest) (*api.PurgeReply, error) {
+	return alter(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.PurgeReply, error) { return c.Purge(r) })
+}
+
 // spareFor returns the number for namespace.Call's Spare, or zero if the request can need none.
 func (f *files) spareFor(ctx context.Context, r *api.SetAttrRequest) (paddock.Inode, error) {
 	if r.Set&api.SetSize == 0 || r.Size != 0 || r.ID.Withdraw {

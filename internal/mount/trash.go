@@ -16,13 +16,14 @@ import (
 )
 
 // A user needs no credential for the trash: its requests go through a mount, and the kernel says who sent them, and to which directory.
-// Changes are made by setting an attribute, which the kernel refuses on a read-only mount. A listing needs a reply, and so is an ioctl.
+// Changes are made by setting an attribute, which the kernel refuses on a read-only mount. A listing and a purge need a reply, and so are ioctls.
 const (
 	setTrashAttribute = "system.paddock.trash"
 	restoreAttribute  = "system.paddock.restore"
 
-	listTrashBytes = 1<<13 - 1
-	listTrashIoctl = 3<<30 | listTrashBytes<<16 | 0xBD<<8 | 1 // _IOWR
+	ioctlBytes      = 1<<13 - 1
+	listTrashIoctl  = 3<<30 | ioctlBytes<<16 | 0xBD<<8 | 1 // _IOWR
+	purgeTrashIoctl = listTrashIoctl + 1
 
 	// errUnsettled says that the policy is set, and has yet to reach every directory below.
 	errUnsettled = syscall.EINPROGRESS
@@ -55,32 +56,43 @@ func (fs *filesystem) restore(r *request, value []byte) error {
 	if _, err := request.UnmarshalMsg(value); err != nil {
 		return syscall.EINVAL
 	}
-	if request.Dir = r.inode; !fs.permits.use(&request) {
+	if request.Dir = r.inode; !fs.permits.use(permit{request.Permit, request.Dir, request.Type}) {
 		return syscall.EACCES
 	}
 	return fs.client.Restore(r.ctx, r.unchecked(), request)
 }
 
 func (fs *filesystem) Ioctl(cancel <-chan struct{}, in *fuse.IoctlIn, given []byte, _ *fuse.IoctlOut, into []byte) fuse.Status {
-	if in.Cmd != listTrashIoctl || len(into) != listTrashBytes {
+	if in.Cmd != listTrashIoctl && in.Cmd != purgeTrashIoctl || len(into) != ioctlBytes {
 		return fuse.ENOSYS
 	}
 	r := fs.begin(cancel, &in.InHeader)
+	if in.Cmd == purgeTrashIoctl {
+		return r.endChange(fs.purgeTrash(&r, given, into))
+	}
+	return r.end(fs.listTrash(&r, given, into))
+}
+
+func (fs *filesystem) listTrash(r *request, given, into []byte) error {
 	var request api.ListTrashRequest
 	if _, err := request.UnmarshalMsg(given); err != nil {
-		return r.end(syscall.EINVAL)
+		return syscall.EINVAL
 	}
 	request.Dir = r.inode
 	reply, err := fs.client.ListTrash(r.ctx, r.unchecked(), request)
 	if err != nil {
-		return r.end(err)
+		return err
 	}
 	for reply.Msgsize() > len(into) {
 		reply.Entries = reply.Entries[:len(reply.Entries)*3/4]
 	}
+	return answerIoctl(into, reply)
+}
+
+func answerIoctl(into []byte, reply wire.Message) error {
 	clear(into) // all of it goes to the caller, and it has held other replies
-	_, err = reply.MarshalMsg(into[:0])
-	return r.end(err)
+	_, err := reply.MarshalMsg(into[:0])
+	return err
 }
 
 // Trash is the other end of those requests. It implements trash.Filesystem for the mounts on this machine.
@@ -97,7 +109,7 @@ func (Trash) Set(dir string, request api.SetTrashRequest) (settled bool, err err
 // Restore takes one entry out of the trash.
 func (Trash) Restore(dir string, request api.RestoreRequest) error {
 	return withShortPath(dir, func(dir string) (err error) {
-		if request.Permit, err = askPermit(dir, request.Type); err != nil {
+		if request.Permit, err = askPermit(unix.AT_FDCWD, dir, request.Type); err != nil {
 			return err
 		}
 		return setAttribute(dir, restoreAttribute, &request)
@@ -129,29 +141,33 @@ func setAttribute(dir, name string, request wire.Message) error {
 
 // List returns a page of a directory's trash.
 func (Trash) List(dir string, request api.ListTrashRequest) (*api.ListTrashReply, error) {
-	var buffer [listTrashBytes]byte
-	encoded, err := request.MarshalMsg(nil)
-	if err != nil || copy(buffer[:], encoded) < len(encoded) {
-		return nil, syscall.ENAMETOOLONG
-	}
-	opened, err := openDirectory(dir)
+	opened, err := openDirectory(dir, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer opened.Close()
+	reply := &api.ListTrashReply{}
+	return reply, askIoctl(opened, listTrashIoctl, &request, reply)
+}
+
+func askIoctl(dir *os.File, command uintptr, request, reply wire.Message) error {
+	var buffer [ioctlBytes]byte
+	encoded, err := request.MarshalMsg(nil)
+	if err != nil || copy(buffer[:], encoded) < len(encoded) {
+		return syscall.ENAMETOOLONG
+	}
 	errno := syscall.EINTR
 	for errno == syscall.EINTR {
-		_, _, errno = unix.Syscall(unix.SYS_IOCTL, opened.Fd(), listTrashIoctl, uintptr(unsafe.Pointer(&buffer)))
+		_, _, errno = unix.Syscall(unix.SYS_IOCTL, dir.Fd(), command, uintptr(unsafe.Pointer(&buffer)))
 	}
 	switch errno {
 	case 0:
-		reply := &api.ListTrashReply{}
 		_, err = reply.UnmarshalMsg(buffer[:])
-		return reply, err
+		return err
 	case syscall.ENOTTY, syscall.ENOSYS, syscall.EOPNOTSUPP:
-		return nil, trash.ErrNotPaddock
+		return trash.ErrNotPaddock
 	}
-	return nil, errno
+	return errno
 }
 
 // IsDir does not follow a symbolic link.
@@ -164,26 +180,20 @@ func (Trash) IsDir(path string) (isDir bool, err error) {
 	return isDir, err
 }
 
-func openDirectory(dir string) (opened *os.File, err error) {
+func openDirectory(dir string, flags int) (opened *os.File, err error) {
 	err = withShortPath(dir, func(dir string) (err error) {
-		opened, err = os.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY, 0)
+		opened, err = os.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY|flags, 0)
 		return errors.Unwrap(err)
 	})
 	return opened, err
 }
 
 // Subdirectories returns their names.
-func (Trash) Subdirectories(dir string) (names []string, _ error) {
-	opened, err := openDirectory(dir)
+func (Trash) Subdirectories(dir string) ([]string, error) {
+	opened, err := openDirectory(dir, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer opened.Close()
-	entries, err := opened.ReadDir(0)
-	for _, entry := range entries {
-		if entry.IsDir() {
-			names = append(names, entry.Name())
-		}
-	}
-	return names, errors.Unwrap(err)
+	return trashDir{opened}.Subdirectories()
 }

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"crypto/rand"
-	"os"
 	"strings"
 	"sync"
 	"syscall"
@@ -14,8 +13,9 @@ import (
 	"github.com/paddockfs/paddock/internal/client/trash"
 )
 
-// A restore makes a name, and a sandbox such as Landlock sees only a setxattr. So the caller first makes a node of the same
-// type in the same directory, under a reserved name. If the kernel lets that through, the mount makes nothing, and keeps the name as a permit.
+// A sandbox such as Landlock sees only a setxattr in a restore, and only an ioctl in a purge. So the caller first makes a node in the same directory,
+// under a reserved name. It has the type of what is restored, or is a regular file for a purge.
+// If the kernel lets that through, the mount makes nothing, and keeps the name as a permit.
 const (
 	permitPrefix = ".paddock permit to restore "
 	errPermitted = syscall.EINPROGRESS
@@ -45,12 +45,12 @@ func (p *permits) grant(node *api.MakeRequest) bool {
 	return true
 }
 
-// use reports whether the request has a permit, which it uses up.
-func (p *permits) use(request *api.RestoreRequest) bool {
+// use reports whether the permit has been granted, and uses it up.
+func (p *permits) use(shown permit) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, granted := range p.unused {
-		if granted == (permit{request.Permit, request.Dir, request.Type}) {
+		if granted == shown {
 			p.unused = append(p.unused[:i], p.unused[i+1:]...)
 			return true
 		}
@@ -58,23 +58,23 @@ func (p *permits) use(request *api.RestoreRequest) bool {
 	return false
 }
 
-// askPermit is the caller's end.
-func askPermit(dir string, kind uint32) (name string, err error) {
+// askPermit is the caller's end. The path dir leads on from the descriptor at.
+func askPermit(at int, dir string, kind uint32) (name string, err error) {
 	name = permitPrefix + rand.Text()
 	path := dir + "/" + name
 	switch kind {
 	case syscall.S_IFDIR:
-		err = unix.Mkdir(path, 0)
+		err = unix.Mkdirat(at, path, 0)
 	case syscall.S_IFLNK:
-		err = unix.Symlink(".", path)
+		err = unix.Symlinkat(".", at, path)
 	default:
-		err = unix.Mknod(path, kind, 0)
+		err = unix.Mknodat(at, path, kind, 0)
 	}
 	switch err {
 	case errPermitted:
 		return name, nil
 	case nil:
-		os.Remove(path)
+		unix.Unlinkat(at, path, map[uint32]int{syscall.S_IFDIR: unix.AT_REMOVEDIR}[kind])
 		return "", trash.ErrNotPaddock
 	}
 	return "", err

@@ -1,5 +1,7 @@
 # The trash
 
+Eviction, which this entry describes, [has since been deleted](trash-keeps-its-time.md).
+
 **Problem.** A deleted shot was gone in three seconds, so the filesystem was fit only for output that could be rendered again.
 A trash had to add no round trip, cost nothing where it is unused, and leave creates in one directory free of conflicts.
 The options below were weighed on paper. Only the chosen ones were built.

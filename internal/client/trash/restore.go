@@ -27,6 +27,7 @@ var (
 	ErrNameTaken        = errors.New("something newer has its name")
 	ErrOtherPermissions = errors.New("a directory above it has been made again, with other owners or permissions")
 	ErrThinned          = errors.New("the trash no longer has all that was deleted from it")
+	ErrUnrecorded       = errors.New("its trash was off, and the release before the upgrade did not record whether anything was deleted from it")
 	ErrWithheld         = errors.New("you may not restore all that was deleted from it")
 )
 
@@ -57,6 +58,9 @@ type restoration struct {
 	// oldest is when the first of the restored entries was deleted. Expired has the ExpiredBeside of directories.
 	oldest  int64
 	expired map[string]int64
+	// oldestUnrecorded is the same for the entries that an older format deleted. Doubted has the DoubtedThrough of directories.
+	oldestUnrecorded int64
+	doubted          map[string]int64
 }
 
 // Restore puts back the newest version of a path, and of every name that is missing below it. It replaces nothing.
@@ -65,9 +69,14 @@ func Restore(ctx context.Context, fs Filesystem, at string, options Options) (Re
 	filling, ctx := errgroup.WithContext(ctx)
 	filling.SetLimit(directoriesAtOnce)
 	r := &restoration{walk: walk{ctx, fs}, since: options.Since, filling: filling, result: Result{Left: map[string]error{}},
-		oldest: math.MaxInt64, expired: map[string]int64{}}
+		oldest: math.MaxInt64, expired: map[string]int64{}, oldestUnrecorded: math.MaxInt64, doubted: map[string]int64{}}
 	filling.Go(func() error { return r.begin(at, options) })
 	err := filling.Wait()
+	for dir, through := range r.doubted {
+		if r.oldestUnrecorded <= through && r.result.Left[dir] == nil {
+			r.leave(dir, ErrUnrecorded)
+		}
+	}
 	for dir, beside := range r.expired {
 		if r.oldest <= beside {
 			r.leave(dir, ErrThinned)
@@ -129,7 +138,7 @@ func (r *restoration) revive(dir directory) error {
 	at, now := dir.base, directory{base: dir.base}
 	for _, step := range dir.via {
 		at = path.Join(at, step.Name)
-		e := Entry{api.TrashEntry{TrashName: step, Mode: syscall.S_IFDIR}, at, now}
+		e := Entry{api.TrashEntry{TrashName: step, Mode: syscall.S_IFDIR, RecordsUnkept: true}, at, now}
 		switch err := r.restore(e, false); err {
 		case nil:
 			now = directory{base: at}
@@ -164,6 +173,9 @@ func (r *restoration) restore(e Entry, rewind bool) error {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.result.Restored, r.oldest = r.result.Restored+1, min(r.oldest, e.Deleted)
+		if !e.RecordsUnkept {
+			r.oldestUnrecorded = min(r.oldestUnrecorded, e.Deleted)
+		}
 	}
 	return err
 }
@@ -235,11 +247,14 @@ func (r *restoration) fill(at string, from []directory) error {
 	} else if found.withheldThrough >= max(r.since, 1) {
 		r.leave(at, ErrWithheld)
 	}
+	r.mu.Lock()
 	if found.expiredThrough >= max(r.since, 1) {
-		r.mu.Lock()
 		r.expired[at] = found.expiredBeside
-		r.mu.Unlock()
 	}
+	if found.doubtedThrough != 0 {
+		r.doubted[at] = found.doubtedThrough
+	}
+	r.mu.Unlock()
 	subdirectories, err := r.fs.Subdirectories(at)
 	if err := unlessOutOfSight(at, err); err != nil {
 		return err

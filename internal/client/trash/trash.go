@@ -1,4 +1,4 @@
-// Package trash lists and restores whole trees, out of requests that each concern one directory.
+// Package trash lists, restores and purges whole trees, out of requests that each concern one directory.
 // It runs as the user, and is trusted with nothing: the servers check every request.
 package trash
 
@@ -25,6 +25,7 @@ type Filesystem interface {
 	Restore(dir string, request api.RestoreRequest) error
 	IsDir(path string) (bool, error)
 	Subdirectories(dir string) ([]string, error)
+	Open(dir string) (Dir, error)
 }
 
 // A directory is the live one at base, or the deleted one that via leads to from there. One path may have had many.
@@ -122,6 +123,16 @@ func (w *tour) visitLive(at string, visit func(Entry)) error {
 
 // versions returns what has been deleted at a path, from the newest.
 func (w walk) versions(at string) ([]Entry, error) {
+	dirs, err := w.parents(at)
+	if err != nil {
+		return nil, err
+	}
+	found, err := w.list(path.Dir(at), path.Base(at), dirs...)
+	return found.entries, err
+}
+
+// parents returns the directories, live or deleted, that have had the path above this one.
+func (w walk) parents(at string) ([]directory, error) {
 	parent := path.Dir(at)
 	if parent == at {
 		return nil, nil
@@ -143,8 +154,7 @@ func (w walk) versions(at string) ([]Entry, error) {
 			dirs = append(dirs, e.contents())
 		}
 	}
-	found, err := w.list(parent, path.Base(at), dirs...)
-	return found.entries, err
+	return dirs, nil
 }
 
 // A listing is the trash of directories that have had the same path.
@@ -152,7 +162,7 @@ type listing struct {
 	entries []Entry // from the newest
 	mtime   int64   // of the first directory
 	// These are the latest of those in the replies. A directory that cannot be read withholds everything.
-	thinnedThrough, withheldThrough, expiredThrough, expiredBeside int64
+	thinnedThrough, withheldThrough, expiredThrough, expiredBeside, doubtedThrough int64
 }
 
 // list takes only as a request does.
@@ -176,6 +186,7 @@ func (w walk) list(at, only string, dirs ...directory) (found listing, _ error) 
 			}
 			found.thinnedThrough, found.withheldThrough = max(found.thinnedThrough, page.ThinnedThrough), max(found.withheldThrough, page.WithheldThrough)
 			found.expiredThrough, found.expiredBeside = max(found.expiredThrough, page.ExpiredThrough), max(found.expiredBeside, page.ExpiredBeside)
+			found.doubtedThrough = max(found.doubtedThrough, page.DoubtedThrough)
 			if len(page.Entries) == 0 {
 				break
 			}

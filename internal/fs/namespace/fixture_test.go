@@ -194,6 +194,10 @@ func (s *spy) Put(k kv.Key, v []byte) { s.written = append(s.written, k); s.Tx.P
 func (s *spy) Delete(k kv.Key)        { s.written = append(s.written, k); s.Tx.Delete(k) }
 func (s *spy) Add(k kv.Key, n int64)  { s.written = append(s.written, k); s.Tx.Add(k, n) }
 func (s *spy) Max(k kv.Key, n int64)  { s.written = append(s.written, k); s.Tx.Max(k, n) }
+func (s *spy) MaxTime(k kv.Key, n int64) {
+	s.written = append(s.written, k)
+	s.Tx.MaxTime(k, n)
+}
 
 // watch runs fn as one transaction, and returns what it did.
 func (tr *tree) watch(fn func(*Call) error) (s *spy) {

@@ -17,8 +17,9 @@ import (
 //   - An inode that has one is not listed as Unlinked. So it is not freed, and its data is kept up like any other.
 //   - A deleted directory expires no sooner than the entries in its own trash.
 //   - An entry leaves once, by Restore or by DropFromTrash. Restore fills only a free name.
-//   - A caller sees and restores an entry only if it could have removed it both then and now.
-//   - Where no policy is set, no rule writes a key for the trash, and only the move of a tree reads another partition for it.
+//   - Only its expiry or a Purge drops an entry. No shortage of room does.
+//   - A caller sees, restores and purges an entry only if it could have removed it both then and now.
+//   - Where no policy is set, a delete writes one key for the trash, blindly, and only the move of a tree reads another partition for it.
 
 // maxTrashLinks bounds the Inode record. Beyond it, only a file's last name is kept.
 const maxTrashLinks = 1024
@@ -83,6 +84,16 @@ func (c *Call) emptiedUnkept(dir node) int64 {
 	return max(kv.Counter(kv.Peek(c.Tx, schema.UnkeptKey(dir.id))), dir.TrashState().UnkeptEmptiedAt)
 }
 
+// changedUnkept returns when a directory last changed with its trash off. Formats before 6 stored no UnkeptKey,
+// so this is all that bounds what they deleted from it and did not keep.
+func (c *Call) changedUnkept(dir node) int64 {
+	state := dir.TrashState()
+	if state.Keep > 0 {
+		return state.UnkeptChangeAt
+	}
+	return max(state.UnkeptChangeAt, dir.Ctime, kv.Counter(kv.Peek(c.Tx, schema.ChangeTimeKey(dir.id))))
+}
+
 func (n node) noteThinned(through, missedUntil int64) {
 	state := n.trashState()
 	state.ThinnedThrough, state.ThinnedUntil = max(state.ThinnedThrough, through), max(state.ThinnedUntil, missedUntil+int64(expiryLag))
@@ -125,7 +136,7 @@ type trashRow struct {
 
 // trashed returns the row for deleting n from a place now.
 func (c *Call) trashed(p place, n node, cause schema.TrashCause, expires int64) trashRow {
-	entry := schema.TrashEntry{Cause: cause, Expires: expires, Mode: n.Mode, UID: n.UID, GID: n.GID, Size: n.visibleSize()}
+	entry := schema.TrashEntry{Cause: cause, Expires: expires, Mode: n.Mode, UID: n.UID, GID: n.GID, Size: n.visibleSize(), RecordsUnkept: true}
 	entry.HadOtherNames, entry.Version = !n.unlinked(), n.Version
 	if n.unlinked() {
 		entry.Allocated = n.Allocated
@@ -154,21 +165,24 @@ func (r trashRow) put(tx kv.Tx, n node) {
 }
 
 // DropFromTrash removes an entry for good, if it is still there, and lists its inode as Unlinked if nothing else names that.
-func DropFromTrash(tx kv.Tx, link schema.TrashLink, now int64) {
+// It then returns the bytes that the inode takes.
+func DropFromTrash(tx kv.Tx, link schema.TrashLink, now int64) (freedBytes uint64) {
 	entry := schema.Get[schema.TrashEntry](tx, link.Key())
 	if entry == nil {
-		return
+		return 0
 	}
 	tx.Delete(link.Key())
 	noteThinning(tx, link, entry, now)
 	n, err := load(tx, entry.Inode)
-	if err != nil {
-		return
+	if err != nil || !n.DropTrashLink(link) {
+		return 0
 	}
-	if linked := n.DropTrashLink(link); linked {
-		n.save(tx)
-		n.listIfNameless(tx, now)
+	n.save(tx)
+	n.listIfNameless(tx, now)
+	if !n.unlinked() || n.InTrash() {
+		return 0
 	}
+	return n.Allocated
 }
 
 // noteThinning marks the directory of an entry that is dropped, if a restore would miss the entry. It would if that goes before its time,

@@ -12,8 +12,8 @@ import (
 	"github.com/paddockfs/paddock/internal/kv"
 )
 
-// A user names a directory that the kernel has let it reach, and goes on from there by names. No request
-// has the number of anything deleted, so nobody gets past a deleted directory that would have kept it out.
+// A user names a directory that the kernel has let it reach, and goes on from there by names. No request of
+// a user's has the number of anything deleted, so nobody gets past a deleted directory that would have kept it out.
 
 // ListTrash returns a page of one directory's trash.
 func (c *Call) ListTrash(r *api.ListTrashRequest) (*api.ListTrashReply, error) {
@@ -22,10 +22,8 @@ func (c *Call) ListTrash(r *api.ListTrashRequest) (*api.ListTrashReply, error) {
 		return nil, err
 	}
 	reply := &api.ListTrashReply{Keep: dir.TrashState().Keep}
-	for _, step := range r.Via {
-		if dir, err = c.enterDeleted(dir, step); err != nil {
-			return nil, err
-		}
+	if dir, err = c.descend(dir, r.Via); err != nil {
+		return nil, err
 	}
 	wanted, needs := schema.TrashEntries.Of(dir.id), uint32(access.Read|access.Search)
 	if r.Only != "" {
@@ -41,11 +39,12 @@ func (c *Call) ListTrash(r *api.ListTrashRequest) (*api.ListTrashReply, error) {
 	reply.Mtime, reply.RestoredFrom = dir.peekMtime(c.Tx), api.TrashName{Name: state.RestoredFrom.Name, Deleted: state.RestoredFrom.Deleted}
 	rows := schema.Scan[schema.TrashEntry](c.Tx, wanted.After(dir.trashLink(r.After).Key()), entriesPerReply)
 	reply.ExpiredThrough, reply.ExpiredBeside = state.ExpiredThrough, state.ExpiredBeside
-	if len(r.Via) == 0 && r.Only == "" && r.After.Name == "" {
-		// It is missed only if the rest of its tree went at about that time, or before.
-		if emptied := c.emptiedUnkept(dir); emptied != 0 {
-			reply.ExpiredThrough, reply.ExpiredBeside = max(state.ExpiredThrough, emptied), max(state.ExpiredBeside, emptied+int64(removalTime))
-		}
+	// What no trash kept is missed only if the rest of its tree went at about that time, or before.
+	if emptied := c.emptiedUnkept(dir); emptied != 0 {
+		reply.ExpiredThrough, reply.ExpiredBeside = max(state.ExpiredThrough, emptied), max(state.ExpiredBeside, emptied+int64(removalTime))
+	}
+	if changed := c.changedUnkept(dir); changed != 0 {
+		reply.DoubtedThrough = changed + int64(removalTime)
 	}
 	renewal := schema.ReadRenewal(c.Tx, dir.id.Partition(), c.Now)
 	if c.Now < state.ThinnedUntil || (len(rows) > 0 || dir.InTrash()) && c.Now < renewal.End(state.ThinnedThrough, state.ThinnedUntil) {
@@ -57,10 +56,11 @@ func (c *Call) ListTrash(r *api.ListTrashRequest) (*api.ListTrashReply, error) {
 		switch err := look.maySee(e, link.Deleted); err {
 		case nil:
 			reply.Entries = append(reply.Entries, api.TrashEntry{TrashName: reply.Last, Cause: e.Cause, Expires: renewal.End(link.Deleted, e.Expires),
-				Mode: e.Mode, UID: e.UID, Size: e.Size, DirMtime: e.DirMtime})
+				Mode: e.Mode, UID: e.UID, Size: e.Size, DirMtime: e.DirMtime, RecordsUnkept: e.RecordsUnkept})
 		case paddock.ErrNeedGroups:
 			return nil, err
 		default:
+			reply.Withholds = true
 			if kv.Peek(c.Tx, schema.EntryKey(dir.id, link.Name)) == nil {
 				reply.WithheldThrough = max(reply.WithheldThrough, link.Deleted)
 			}
@@ -208,6 +208,16 @@ func (c *Call) enterDeleted(dir node, name api.TrashName) (node, error) {
 		err = syscall.ENOTDIR
 	}
 	return n, err
+}
+
+// descend returns the deleted directory that via leads to.
+func (c *Call) descend(dir node, via []api.TrashName) (_ node, err error) {
+	for _, step := range via {
+		if dir, err = c.enterDeleted(dir, step); err != nil {
+			return node{}, err
+		}
+	}
+	return dir, nil
 }
 
 // predecessor follows a RestoreRequest's Via. Anyone may have made the newer directories,

@@ -346,7 +346,7 @@ func TestATruncationWhoseTrashEntryExpiresHalfwayLeaksNothing(t *testing.T) {
 	}
 }
 
-func TestAnUnusedTrashCostsNoKeyAndAUsedOneNoConflict(t *testing.T) {
+func TestAnUnusedTrashCostsOneBlindWriteAndAUsedOneNoConflict(t *testing.T) {
 	tr := newTree(t, "d/", "moved", "d/a", "d/b", "d/c")
 	dir, moved := tr.resolve("d"), tr.resolve("moved")
 	unlink := func(name string) *spy {
@@ -355,7 +355,7 @@ func TestAnUnusedTrashCostsNoKeyAndAUsedOneNoConflict(t *testing.T) {
 			return err
 		})
 	}
-	if s := unlink("a"); len(s.written) != 4 || s.scans > 0 {
+	if s := unlink("a"); len(slices.Compact(s.written)) != 5 || s.scans > 0 || slices.Contains(s.read, schema.UnkeptKey(dir)) {
 		t.Errorf("an unlink wrote %q, and scanned %d times", s.written, s.scans)
 	}
 	tr.fragment(moved, 1)
@@ -369,6 +369,29 @@ func TestAnUnusedTrashCostsNoKeyAndAUsedOneNoConflict(t *testing.T) {
 		if slices.Contains(second.read, k) || k.Partition() != dir.Partition() {
 			t.Errorf("an unlink wrote %q, which another read, or which is far away", k)
 		}
+	}
+}
+
+func TestOnlyADeleteThatNoTrashKeepsIsRecordedAndTheRecordGoesWithItsDirectory(t *testing.T) {
+	tr := newTree(t, "d/", "d/moved", "d/saved", "d/new", "d/kept", "d/lost")
+	dir := tr.resolve("d")
+	isRecorded := func() bool { return do(tr, (*Call).ListTrash, api.ListTrashRequest{Dir: dir}).ExpiredThrough != 0 }
+	do(tr, (*Call).Rename, tr.renaming("d/moved", "moved", 0))
+	do(tr, (*Call).Rename, tr.renaming("d/new", "d/saved", 0))
+	tr.keep("d", time.Hour)
+	tr.must(tr.remove("d/kept"))
+	if tr.keep("d", 0); isRecorded() {
+		t.Error("a move, a save or a kept delete is recorded")
+	}
+	if tr.must(tr.remove("d/lost")); !isRecorded() {
+		t.Error("a delete is not recorded")
+	}
+	tr.must(tr.remove("d/saved"))
+	tr.must(tr.remove("d/"))
+	tr.emptyTrash()
+	tr.free(dir)
+	if rows := tr.table(schema.UnkeptDeletes); len(rows) > 0 {
+		t.Errorf("%q are left", rows)
 	}
 }
 

@@ -38,9 +38,9 @@ type TrashState struct {
 	ExpiredThrough, ExpiredBeside int64
 	// MovedAt is when a directory came under those above it. Its own Guards speak for all the time before.
 	MovedAt int64
-	// UnkeptChangeAt is when a directory's entries last changed with its trash off, if its mtime has been set since.
+	// UnkeptChangeAt is when a directory last changed with its trash off, if that has been turned on since.
 	UnkeptChangeAt int64
-	// UnkeptEmptiedAt is when a directory was last emptied with its trash off, if that has been turned on since.
+	// UnkeptEmptiedAt is what format 5 stored in place of an UnkeptKey, for a directory that was empty when its trash was turned on.
 	UnkeptEmptiedAt int64
 }
 
@@ -131,6 +131,8 @@ type TrashEntry struct {
 	DirMode, DirUID, DirGID uint32
 	DirACL                  string
 	DirMtime                int64
+	// RecordsUnkept is false if it was deleted under format 5 or older, when a delete that no trash kept left no UnkeptKey.
+	RecordsUnkept bool
 }
 
 // TrashPolicyKey names the request to hand a directory's trash policy down to what is in it.

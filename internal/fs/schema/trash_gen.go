@@ -159,8 +159,8 @@ func (z TrashCause) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TrashEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -185,6 +185,7 @@ func (z *TrashEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.DirGID)
 	o = msgp.AppendString(o, z.DirACL)
 	o = msgp.AppendInt64(o, z.DirMtime)
+	o = msgp.AppendBool(o, z.RecordsUnkept)
 	return
 }
 
@@ -329,6 +330,14 @@ func (z *TrashEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RecordsUnkept, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RecordsUnkept")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -343,7 +352,7 @@ func (z *TrashEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TrashEntry) Msgsize() (s int) {
-	s = 3 + z.Inode.Msgsize() + msgp.Uint8Size + z.Source.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.DirACL) + msgp.Int64Size
+	s = 3 + z.Inode.Msgsize() + msgp.Uint8Size + z.Source.Msgsize() + msgp.Int64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.DirACL) + msgp.Int64Size + msgp.BoolSize
 	return
 }
 

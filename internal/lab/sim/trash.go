@@ -53,6 +53,26 @@ func (t trashOn) Subdirectories(dir string) ([]string, error) {
 	return names, err
 }
 
+func (t trashOn) Open(dir string) (trash.Dir, error) { return dirOn{t, dir}, nil }
+
+// dirOn implements trash.Dir.
+type dirOn struct {
+	on   trashOn
+	path string
+}
+
+func (d dirOn) Purge(order api.PurgeOrder) (report api.PurgeReport, err error) {
+	err = d.on.m.at(path.Join(".", d.path), func(k *kernel, inode paddock.Inode) error {
+		report, err = k.client.PurgeTrash(k.ctx, root, inode, order, true)
+		return err
+	})
+	return report, err
+}
+
+func (d dirOn) Subdirectories() ([]string, error)   { return d.on.Subdirectories(d.path) }
+func (d dirOn) Open(name string) (trash.Dir, error) { return d.on.Open(path.Join(d.path, name)) }
+func (dirOn) Close() error                          { return nil }
+
 var errUnsettled = errors.New("the policy is still being handed down")
 
 func (t trashOn) set(dir string, keep time.Duration, isRepeat bool) error {

@@ -223,6 +223,19 @@ func TestFsckKeepsAFileWhoseTrashEntryOrLinkIsLost(t *testing.T) {
 	})
 }
 
+func TestFsckMendsTheRecordsOfUnkeptDeletes(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publishEverywhere(a, "shot")
+		c.Must(a.RemoveAll("."))
+		c.CheckOffline()
+		last := paddock.Partition(c.Shape.Partitions - 1)
+		c.Tamper(paddock.Control, func(tx kv.Tx) { tx.Put(schema.UnkeptKey(paddock.Root), []byte("garbage")) })
+		c.Tamper(last, func(tx kv.Tx) { tx.Max(schema.UnkeptKey(paddock.MakeInode(last, 1<<30)), 1) })
+		c.CheckOffline(check.BadRecord, check.MissingInode)
+	})
+}
+
 func TestFsckTakesANamedDirectoryOutOfTheTrash(t *testing.T) {
 	t.Parallel()
 	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
@@ -284,5 +297,97 @@ func TestOnePartitionsRenewalKeepsTheTrashOfAll(t *testing.T) {
 		time.Sleep(keep / 2)
 		c.expectOutOfTrash(a, files[1:]...)
 		c.Await("the rest has expired", keep, func() bool { return len(c.trashed(a)) == 0 })
+	})
+}
+
+func (c *Cluster) purge(m *Mount, at string) (trash.Purged, error) {
+	return trash.Purge(c.ctx, trashOn{m}, at, func(uint64) {})
+}
+
+func TestAPurgeFreesAllOnFullDisks(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.setTrash(a, ".", time.Hour)
+		c.publishEverywhere(a, "shot")
+		c.Must(a.RemoveAll("."))
+		entries, stored := len(c.trashed(b)), c.LiveBytes()
+		for _, m := range c.Metas {
+			defer m.Fill()()
+		}
+		for _, server := range c.Blocks {
+			defer server.Fill()()
+		}
+		time.Sleep(5 * time.Second)
+		purged, err := c.purge(b, "/")
+		if c.Must(err); int(purged.Entries) != entries || 2*purged.Bytes != stored || len(purged.Left) > 0 {
+			c.Errorf("of %d entries in %d bytes: %+v", entries, stored, purged)
+		}
+		c.Await("the room is back", time.Minute, func() bool { return c.LiveBytes() == 0 })
+	})
+}
+
+func TestARestoreBesideAPurgeIsWholeOrSaysThatItIsNot(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.setTrash(a, ".", time.Hour)
+		for turn := range 12 {
+			show := fmt.Sprint("show", turn)
+			c.Must(a.Mkdir(show))
+			files := c.publishEverywhere(a, show+"/shot")
+			c.Must(a.RemoveAll(show))
+			entries := len(c.trashed(a))
+			var purged trash.Purged
+			done := inBackground(func() (err error) {
+				time.Sleep(time.Duration(turn*turn) * time.Millisecond)
+				purged, err = c.purge(b, "/"+show)
+				return err
+			})
+			restored, err := trash.Restore(c.ctx, trashOn{a}, "/"+show, trash.Options{})
+			c.Must(<-done)
+			if err == nil && len(restored.Left) == 0 {
+				c.expect(a, files...)
+			}
+			if left := len(c.trashed(a)); restored.Restored+int(purged.Entries)+left != entries {
+				c.Errorf("of %d entries, %d are left after %+v and %+v", entries, left, restored, purged)
+			}
+			_, err = c.purge(b, "/")
+			c.Must(err)
+		}
+		c.CheckOffline()
+	})
+}
+
+func TestARestoreOfAnOlderFormatsDeletesDoubtsADirectoryWithoutATrash(t *testing.T) {
+	t.Parallel()
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		for _, how := range []string{"left off", "turned on", "deleted since"} {
+			c.Must(a.Mkdir(how))
+			c.Must(a.Mkdir(how + "/scratch"))
+			c.publish(a, how+"/scratch/cache")
+			c.publish(a, how+"/scratch/log")
+			c.publish(a, how+"/plate")
+			c.setTrash(a, how+"/scratch", 0)
+			c.setTrash(a, how, time.Hour)
+			show, scratch := c.inodeOf(a, how), c.inodeOf(a, how+"/scratch")
+			c.Must(a.Unlink(how + "/plate"))
+			isOld := how != "deleted since"
+			if isOld {
+				c.Must(a.Unlink(how + "/scratch/cache"))
+				c.Tamper(scratch.Partition(), func(tx kv.Tx) { tx.Delete(schema.UnkeptKey(scratch)) })
+				c.Tamper(show.Partition(), func(tx kv.Tx) {
+					for _, row := range schema.Scan[schema.TrashEntry](tx, schema.TrashEntries.Of(show), 1) {
+						row.Record.RecordsUnkept = false
+						schema.Put(tx, row.Key, row.Record)
+					}
+				})
+			}
+			if how == "turned on" {
+				c.setTrash(a, how+"/scratch", time.Hour)
+			}
+			result, err := trash.Restore(c.ctx, trashOn{a}, "/"+how, trash.Options{})
+			if c.Must(err); (result.Left["/"+how+"/scratch"] == trash.ErrUnrecorded) != isOld || !isOld && len(result.Left) > 0 {
+				c.Errorf("%s: %+v", how, result)
+			}
+		}
 	})
 }

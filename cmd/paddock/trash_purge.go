@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"github.com/paddockfs/paddock/internal/client/trash"
+	"github.com/paddockfs/paddock/internal/mount"
+)
+
+func newTrashPurgeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "purge PATH",
+		Short: "Free the trash at a path and below it, for good",
+		Long: `Purge frees what you could restore at PATH and below it. PATH may have been deleted itself. Live files are not touched.
+It enters no mount point, and follows no symbolic link below PATH or at its end, unless a slash comes after that.
+It names what it has to leave, and then exits with 1. If it is interrupted, run it again.`,
+		Example: `  paddock trash purge /mnt/farm/shows/lantern/sh010`,
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(command *cobra.Command, args []string) error { return purgeTrash(command.Context(), args[0]) },
+	}
+}
+
+func purgeTrash(ctx context.Context, given string) error {
+	// What the trash holds does not decide where a link leads, or a second run could purge another place than the first.
+	path, _, err := findTrash(ctx, given, func(context.Context, string, bool) (bool, error) { return !strings.HasSuffix(given, "/"), nil })
+	if err != nil {
+		return err
+	}
+	count, told := func(entries uint64) string { return english.Plural(int(entries), "entry", "entries") }, time.Now()
+	purged, err := trash.Purge(ctx, mount.Trash{}, path, func(entries uint64) {
+		if time.Since(told) >= 2*time.Second {
+			told = time.Now()
+			fmt.Fprintf(os.Stderr, "%s so far\n", count(entries))
+		}
+	})
+	for _, left := range slices.Sorted(maps.Keys(purged.Left)) {
+		fmt.Fprintf(os.Stderr, "%q is not purged: %v\n", left, purged.Left[left])
+	}
+	if err == nil || purged.Entries > 0 {
+		fmt.Printf("Purged %s, which frees %s.\n", count(purged.Entries), humanize.IBytes(purged.Bytes))
+	}
+	switch {
+	case errors.Is(err, context.Canceled):
+		return errors.New("interrupted; run it again to purge the rest")
+	case err == nil && len(purged.Left) > 0:
+		return fmt.Errorf("the trash of %s was not purged whole", english.Plural(len(purged.Left), "path", ""))
+	}
+	return err
+}
