@@ -143,9 +143,9 @@ type Attr struct {
 	Name   string
 	// HandedOver is as in schema.Inode.
 	HandedOver bool
-	// WasLinked and Restores are as in schema.Inode.
-	WasLinked bool
-	Restores  uint32
+	// Serial is that of the link which was looked up, made or asked about, or 0 if that link has gone. See schema.Inode.Serials.
+	// Where no link was named, it is that of the only one, or 0 if there are none or several. A directory's is always that.
+	Serial uint64
 	// Withheld and Turns are as in schema.Inode.
 	Withheld bool
 	Turns    schema.Turns
@@ -163,10 +163,16 @@ type LookupRequest struct {
 	TrustClocks bool
 }
 
+// Link returns the name that is asked about.
+func (r *LookupRequest) Link() schema.Link { return schema.Link{Dir: r.Dir, Name: r.Name} }
+
 // An InodeRequest names an inode.
 type InodeRequest struct {
 	Inode       paddock.Inode
 	TrustClocks bool // as in LookupRequest
+	// Link or Serial, if it is not zero, names the link whose serial the reply is to have.
+	Link   schema.Link
+	Serial uint64
 }
 
 // An OpenRequest asks to use a file. The mount counts it as open before it asks.

@@ -208,8 +208,8 @@ func (z *AllocateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -245,8 +245,7 @@ func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendBool(o, z.HandedOver)
-	o = msgp.AppendBool(o, z.WasLinked)
-	o = msgp.AppendUint32(o, z.Restores)
+	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendBool(o, z.Withheld)
 	o, err = z.Turns.MarshalMsg(o)
 	if err != nil {
@@ -449,17 +448,9 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.WasLinked, bts, err = msgp.ReadBoolBytes(bts)
+		z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "WasLinked")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Restores, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Restores")
+			err = msgp.WrapError(err, "Serial")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -495,7 +486,7 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attr) Msgsize() (s int) {
-	s = 3 + z.Inode.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Target) + msgp.Uint64Size + z.Writer.Msgsize() + msgp.StringPrefixSize + len(z.ACL) + msgp.StringPrefixSize + len(z.DefaultACL) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + z.Parent.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + z.Turns.Msgsize()
+	s = 3 + z.Inode.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Target) + msgp.Uint64Size + z.Writer.Msgsize() + msgp.StringPrefixSize + len(z.ACL) + msgp.StringPrefixSize + len(z.DefaultACL) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + z.Parent.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + z.Turns.Msgsize()
 	return
 }
 
@@ -1187,14 +1178,20 @@ func (z IDRange) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InodeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
 		return
 	}
 	o = msgp.AppendBool(o, z.TrustClocks)
+	o, err = z.Link.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Link")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Serial)
 	return
 }
 
@@ -1223,6 +1220,22 @@ func (z *InodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Link.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Link")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Serial, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Serial")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1237,7 +1250,7 @@ func (z *InodeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *InodeRequest) Msgsize() (s int) {
-	s = 1 + z.Inode.Msgsize() + msgp.BoolSize
+	s = 1 + z.Inode.Msgsize() + msgp.BoolSize + z.Link.Msgsize() + msgp.Uint64Size
 	return
 }
 

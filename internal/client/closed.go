@@ -43,6 +43,7 @@ func (c *Client) notBefore(asked time.Time, answer Answer, err error) (Answer, e
 	if err != nil || !ok || closed.at.Before(asked) || closed.attr.Version <= answer.Version {
 		return answer, err
 	}
+	closed.attr.Serial = answer.Serial
 	attr, err := c.seen(&closed.attr, nil)
 	return Answer{Attr: attr}, err
 }

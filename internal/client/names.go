@@ -31,13 +31,24 @@ func (c *Client) GetAttr(ctx context.Context, inode paddock.Inode) (api.Attr, er
 	return answer.Attr, err
 }
 
+// HasLink reports whether the file still has the link with that serial, under any name.
+func (c *Client) HasLink(ctx context.Context, file paddock.Inode, serial uint64) (bool, error) {
+	attr, err := ask(ctx, c, file.Partition(), api.GetAttr, &api.InodeRequest{Inode: file, TrustClocks: !c.config.NoCache, Serial: serial})
+	if errors.Is(err, syscall.ESTALE) {
+		return false, nil
+	}
+	return err == nil && serial != 0 && attr.Serial == serial, err
+}
+
 // seen takes note of a server's answer, and adds to it what this mount has written but not published.
 func (c *Client) seen(attr *api.Attr, err error) (api.Attr, error) {
 	if err != nil {
 		return api.Attr{}, err
 	}
 	if f := c.files.find(attr.Inode); f != nil {
-		return f.see(attr), nil
+		seen := f.see(attr)
+		seen.Serial = attr.Serial // an open file's attributes may have come by another link
+		return seen, nil
 	}
 	return *attr, nil
 }

@@ -47,7 +47,7 @@ func (f *files) lookup(ctx context.Context, r *api.LookupRequest) (*api.Attr, er
 		case child == vanished:
 			return nil, namespace.Dangling(r.Dir, r.Name)
 		}
-		if attr, err = f.statAnywhere(ctx, &api.InodeRequest{Inode: child, TrustClocks: r.TrustClocks}); !errors.Is(err, syscall.ESTALE) {
+		if attr, err = f.statAnywhere(ctx, &api.InodeRequest{Inode: child, TrustClocks: r.TrustClocks, Link: r.Link()}); !errors.Is(err, syscall.ESTALE) {
 			return attr, err
 		}
 		vanished = child // freed since its entry was read, so the name has changed
@@ -61,7 +61,7 @@ func (f *files) resolve(ctx context.Context, r *api.LookupRequest) (child paddoc
 	attr, err = view(trusting(ctx, r.TrustClocks), f, r.Dir.Partition(), r.Caller, func(c *namespace.Call) (attr *api.Attr, err error) {
 		tries++
 		if child, err = c.Lookup(r); err == nil && tries == 1 && child.Partition() == r.Dir.Partition() {
-			attr, _ = c.GetAttr(&api.InodeRequest{Inode: child})
+			attr, _ = c.GetAttr(&api.InodeRequest{Inode: child, Link: r.Link()})
 		}
 		return attr, err
 	})

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -13,97 +12,41 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // covers keeps what is mounted on a file that another mount renames, as submounts does for directories.
+// A mount follows the very link that it is on, by that link's serial. It never goes to another link of the file, nor to one that a restore has made.
 //
 // No look-up moves a file's name in the kernel. So a thread of the mount, a porter, renames it, and the mount answers that by itself.
-// It takes the file to the name under which a look-up has found it, or to the lobby if one has missed it first.
+// It takes the link to the name under which a look-up has found it, or to the lobby if one has missed it first.
 // That look-up is asked to try again, since it may hold a lock that the rename needs.
 type covers struct {
-	mu sync.Mutex
-	// names has where each file that the kernel holds was last found. files is its inverse.
-	names map[paddock.Inode]place
-	files map[place]paddock.Inode
-	// restores has each of those files' api.Attr.Restores, as of then.
-	restores map[paddock.Inode]uint32
-
+	linkPlaces
 	// carried has a *carriage under each of its two places, and under its porter's proc.Thread.
 	carried sync.Map
-	// delivered has each file that has been carried, and may still be covered.
+	// delivered has each hardLink that has been carried, and may still be covered.
 	delivered sync.Map
 }
 
 type carriage struct {
-	file     paddock.Inode
+	link     hardLink
 	from, to place
 }
 
-// put notes the file's name, or that it has none if that is the zero place. File 0 empties the place.
-func (cs *covers) put(file paddock.Inode, at place) {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	if cs.names == nil {
-		cs.names, cs.files, cs.restores = map[paddock.Inode]place{}, map[place]paddock.Inode{}, map[paddock.Inode]uint32{}
-	}
-	restores := cs.restores[file]
-	delete(cs.restores, file)
-	delete(cs.restores, cs.files[at])
-	delete(cs.files, cs.names[file])
-	delete(cs.names, cs.files[at])
-	delete(cs.files, at)
-	delete(cs.names, file)
-	if file != 0 && at != (place{}) {
-		cs.names[file], cs.files[at], cs.restores[file] = at, file, restores
-	}
-}
-
-func (cs *covers) fileAt(at place) paddock.Inode {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	return cs.files[at]
-}
-
-func (cs *covers) nameOf(file paddock.Inode) (at place, known bool) {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	at, known = cs.names[file]
-	return at, known
-}
-
-// renamed follows a rename through this mount.
-func (cs *covers) renamed(from, to place, flags uint32) {
-	source, target := cs.fileAt(from), cs.fileAt(to)
-	if cs.put(source, to); flags&unix.RENAME_EXCHANGE != 0 {
-		cs.put(target, from)
-	}
-}
-
-// found is for a look-up's reply. A file that has been carried stays under its covered name.
+// found is for a reply that puts a file at a name. A link that has been carried stays under its covered name.
 func (cs *covers) found(file *api.Attr, at place) {
-	if _, known := cs.nameOf(file.Inode); !known || !cs.wasCarried(file.Inode) || cs.wasRestored(file) {
-		cs.put(file.Inode, at)
+	link := linkFound(file)
+	if link.serial == 0 && cs.linkAt(at).file == link.file {
+		return // the kernel keeps the name that it had
 	}
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	if cs.files[at] == file.Inode {
-		cs.restores[file.Inode] = file.Restores
+	if _, carried := cs.delivered.Load(link); carried {
+		if _, known := cs.placeOf(link); known {
+			return
+		}
 	}
-}
-
-// wasRestored reports whether the file has been in the trash since it was last found.
-func (cs *covers) wasRestored(file *api.Attr) bool {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	return file.Restores > cs.restores[file.Inode]
-}
-
-func (cs *covers) wasCarried(file paddock.Inode) bool {
-	_, was := cs.delivered.Load(file)
-	return was
+	cs.put(link, at)
 }
 
 func (cs *covers) isBusy(at place) bool {
@@ -113,55 +56,42 @@ func (cs *covers) isBusy(at place) bool {
 
 // spareCovers returns the failure that must take the place of a look-up's outcome, if any.
 func (fs *filesystem) spareCovers(r *request, at place, attr *api.Attr, err error) error {
-	cs, found := &fs.submounts.covers, attr.Inode
-	had := cs.fileAt(at)
-	from, known := cs.nameOf(found)
+	cs, found := &fs.submounts.covers, linkFound(attr)
+	had := cs.linkAt(at)
 	switch {
 	case cs.isBusy(at):
 		return errTryAgain
-	case had == found || err != nil && !errors.Is(err, syscall.ENOENT):
-	case had != 0 && fs.wasCovered(had, at) && fs.canFollow(r.ctx, had) && fs.bears(at):
-		return fs.carry(&carriage{had, at, place{lobbyNode, fmt.Sprint("file", uint64(had))}})
-	case known && fs.hasLeftCover(r, attr, from):
+	case err != nil && !errors.Is(err, syscall.ENOENT):
+		return nil
+	case found.file != 0 && found.serial == 0 && fs.bears(cs.otherPlaces(found.file, at)...):
+		return errTryAgain // the link has moved on since, and may be the one that is covered
+	case had == found, had.file == found.file && found.serial == 0:
+		return nil
+	}
+	if had.file != 0 {
+		// The kernel detaches the mount on a link that has been removed, unless the name still leads to the same file.
+		if had.serial != 0 && (had.file == found.file || fs.linkExists(r.ctx, had)) && fs.bears(at) {
+			return fs.carry(&carriage{had, at, place{lobbyNode, fmt.Sprintf("file%d.%d", had.file, had.serial)}})
+		}
+		if !cs.isBusy(at) {
+			cs.drop(had, at)
+		}
+	}
+	from, known := cs.placeOf(found)
+	switch {
+	case known && from != at && fs.bears(from):
 		return fs.carry(&carriage{found, from, at})
-	case known && (cs.isBusy(from) || fs.nodes.leftSince(from, r.ctx.began)), cs.isBusy(at):
+	case known && (cs.isBusy(from) || fs.nodes.leftSince(from, r.ctx.began)), cs.isBusy(at), had.file != 0 && fs.nodes.leftSince(at, r.ctx.began):
 		return errTryAgain
 	}
+	cs.delivered.Delete(found)
 	return nil
 }
 
-// wasCovered goes by a recent look at the mount tables, since files are replaced too often for a new one.
-func (fs *filesystem) wasCovered(file paddock.Inode, at place) bool {
-	parent, known := fs.nodes.path(at.parent)
-	return fs.submounts.covers.wasCarried(file) || known && slices.Contains(fs.submounts.mounts.Lately(fs.number), parent+"/"+at.name)
-}
-
-// hasSoleName reports whether only a rename can have changed the file's name. A mount must never go to another hard link.
-func (cs *covers) hasSoleName(file *api.Attr) bool {
-	return file.Links == 1 && !file.WasLinked && !cs.wasRestored(file)
-}
-
-// canFollow reports whether a look-up may yet fetch the file from the lobby. In doubt it may.
-func (fs *filesystem) canFollow(ctx context.Context, file paddock.Inode) bool {
-	attr, err := fs.client.GetAttr(ctx, file)
-	if err != nil {
-		return !errors.Is(err, syscall.ESTALE)
-	}
-	return fs.submounts.covers.hasSoleName(&attr)
-}
-
-// hasLeftCover is for a file that has been found under another name than from.
-func (fs *filesystem) hasLeftCover(r *request, file *api.Attr, from place) bool {
-	if !fs.submounts.covers.hasSoleName(file) {
-		return false
-	}
-	if cs := &fs.submounts.covers; !fs.bears(from) {
-		if !cs.isBusy(from) && !fs.nodes.leftSince(from, r.ctx.began) {
-			cs.delivered.Delete(file.Inode)
-		}
-		return false
-	}
-	return true
+// linkExists is true in doubt.
+func (fs *filesystem) linkExists(ctx context.Context, link hardLink) bool {
+	exists, err := fs.client.HasLink(ctx, link.file, link.serial)
+	return exists || err != nil
 }
 
 // carry returns errTryAgain once the porter is done, or waits for a lock. It returns nil if the file cannot be moved.
@@ -177,15 +107,15 @@ func (fs *filesystem) carry(c *carriage) error {
 	})
 	err := fs.attempt(asideLooks, fs.echoing(func() error {
 		defer end()
-		if cs.fileAt(c.from) != c.file {
+		if cs.linkAt(c.from) != c.link {
 			return nil // another look-up has seen to it
 		}
 		porter := proc.Self()
 		cs.carried.Store(porter, c)
 		defer cs.carried.Delete(porter)
 		if err := fs.renameCovered(fs.pathTo(c.from), fs.pathTo(c.to)); err != nil {
-			fs.log.Warn("a file was renamed, and what is mounted on it cannot follow", "inode", c.file, "error", err)
-			cs.put(0, c.from)
+			fs.log.Warn("a file was renamed, and what is mounted on it cannot follow", "inode", c.link.file, "error", err)
+			cs.drop(c.link, c.from)
 			return err
 		}
 		fs.nodes.left.Add(c.from, time.Now()) // for spareBearers, since a late check of that name would follow the file
@@ -241,10 +171,11 @@ func (fs *filesystem) lookUpCarried(r *request, c *carriage, at place, out *fuse
 		out.NodeId, out.Attr = lobbyNode, lobbyAttr()
 		return nil
 	case c.from:
-		attr, err := fs.client.GetAttr(r.ctx, c.file)
+		attr, err := fs.client.GetAttr(r.ctx, c.link.file)
 		if err != nil {
 			return errTryAgain
 		}
+		attr.Serial = c.link.serial
 		fs.tell(&attr)
 		fs.fillEntry(r, out, &attr, at)
 		return nil
@@ -254,16 +185,17 @@ func (fs *filesystem) lookUpCarried(r *request, c *carriage, at place, out *fuse
 
 // arrive answers a porter's rename.
 func (cs *covers) arrive(c *carriage) {
-	cs.delivered.Store(c.file, true)
-	cs.put(c.file, c.to)
+	cs.delivered.Store(c.link, true)
+	cs.put(c.link, c.to)
 }
 
 // sweepCovers is sweepLobby's work for files.
 func (fs *filesystem) sweepCovers(ctx context.Context) {
 	cs := &fs.submounts.covers
 	for key := range cs.delivered.Range {
-		at, known := cs.nameOf(key.(paddock.Inode))
-		if file := (alias{inode: key.(paddock.Inode), place: at}); !known || at.parent == lobbyNode && !fs.canFollow(ctx, file.inode) && fs.evict(file) {
+		link := key.(hardLink)
+		if at, known := cs.placeOf(link); !known || at.parent == lobbyNode && !fs.linkExists(ctx, link) && fs.evict(at) {
+			cs.drop(link, at)
 			cs.delivered.Delete(key)
 		}
 	}

@@ -20,6 +20,11 @@ func TestWhatIsMountedOnAFileFollowsAnotherMountsRename(t *testing.T) {
 		"but not to a hard link":  `ln "$there/key" "$there/spare"; reads spare secret; reads key cover`,
 		"nor to one that is left": `ln "$there/key" "$there/spare"; reads key cover; rm "$there/key"; reads spare secret; reads key "No such"`,
 		"nor to a backup":         `ln "$there/key" "$there/spare"; sed -i s/secret/new/ "$there/key"; reads spare secret; reads key new`,
+		"beside a hard link":      `ln "$there/key" "$there/spare"; reads spare secret; mv "$there/key" "$there/old"; reads spare secret; reads key "No such"; reads old/key cover`,
+		"when that link moves":    `ln "$there/key" "$there/spare"; reads spare secret; mv "$there/spare" "$there/old"; reads old/spare secret; reads key cover`,
+		"past a link in its name": `mv "$there/key" "$there/spare"; ln "$there/spare" "$there/key"; reads key secret; reads spare cover`,
+		"nor to a new link there": `ln "$there/key" "$there/spare"; rm "$there/key"; ln "$there/spare" "$there/key"; reads key secret; reads spare secret`,
+		"just after the bind":     `mv "$there/key" "$there/spare"; reads key "No such"; reads spare cover`,
 		"and goes with that file": `rm "$there/key"; reads key "No such"`,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -354,9 +354,9 @@ func (n *nodes) outlast(node uint64, attr api.Attr, err error) (api.Attr, error)
 	}
 	n.update(node, func(a *alias) {
 		if err == nil {
-			restores := a.attr.Restores // as of its place
+			serial := a.attr.Serial // as of its place
 			a.attr = attr
-			a.attr.Restores = restores
+			a.attr.Serial = serial
 		} else if errors.Is(err, syscall.ESTALE) {
 			attr, err = a.attr, nil
 			attr.Links = 0

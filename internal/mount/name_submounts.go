@@ -258,7 +258,7 @@ func (fs *filesystem) isRemovedBearer(ctx context.Context, dir alias) bool {
 // exists is true in doubt, and false of a directory that has been in the trash since it was last found.
 func (fs *filesystem) exists(ctx context.Context, dir alias) bool {
 	attr, err := fs.client.GetAttr(ctx, dir.inode)
-	return err == nil && attr.Links > 0 && attr.Restores <= dir.attr.Restores || err != nil && !errors.Is(err, syscall.ESTALE)
+	return err == nil && attr.Links > 0 && attr.Serial == dir.attr.Serial || err != nil && !errors.Is(err, syscall.ESTALE)
 }
 
 func (fs *filesystem) isParking(dir alias) bool {
@@ -323,17 +323,17 @@ func (fs *filesystem) sweepLobby(ctx context.Context) {
 			switch dir := fs.nodes.get(node.(uint64)); {
 			case dir.id == 0:
 				fs.submounts.parked.Delete(node)
-			case dir.place.parent == lobbyNode && !fs.exists(ctx, dir) && !fs.isLivingBearer(ctx, dir) && fs.evict(dir):
+			case dir.place.parent == lobbyNode && !fs.exists(ctx, dir) && !fs.isLivingBearer(ctx, dir) && fs.evict(dir.place):
 				fs.submounts.parked.Delete(node)
 			}
 		}
 	}
 }
 
-// evict has a visitor find a parked directory gone, and reports whether it did.
-func (fs *filesystem) evict(dir alias) bool {
+// evict has a visitor find a name in the lobby gone, and reports whether it did.
+func (fs *filesystem) evict(at place) bool {
 	gone := func() (api.Attr, error) { return api.Attr{}, syscall.ENOENT }
-	return errors.Is(fs.asVisitor(&visit{attr: gone}, func() error { return touch(fs.pathTo(dir.place)) }), syscall.ENOENT)
+	return errors.Is(fs.asVisitor(&visit{attr: gone}, func() error { return touch(fs.pathTo(at)) }), syscall.ENOENT)
 }
 
 func spotOf(node uint64) place { return place{lobbyNode, strconv.FormatUint(node, 10)} }

@@ -151,7 +151,7 @@ func (fs *filesystem) Forget(node, replies uint64) {
 		fs.dirLoans.forget(inode, node)
 	}
 	if fs.acls.modes.forget(node, replies); fs.acls.modes.of(node).lookups == 0 {
-		fs.submounts.covers.put(paddock.Inode(node), place{})
+		fs.submounts.covers.forget(paddock.Inode(node))
 	}
 	fs.admission.looped.Delete(node)
 }
@@ -207,7 +207,11 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 
 func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
-	return r.endChange(fs.client.Unlink(r.ctx, r.caller, r.inode, name))
+	err := fs.client.Unlink(r.ctx, r.caller, r.inode, name)
+	if err == nil {
+		fs.submounts.covers.put(hardLink{}, place{in.NodeId, name})
+	}
+	return r.endChange(err)
 }
 
 func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {

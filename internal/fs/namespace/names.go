@@ -109,7 +109,9 @@ func (c *Call) Link(r *api.LinkRequest) (*api.Attr, error) {
 	c.attach(p, n)
 	c.saveNames(n)
 	c.stamp(p.dir)
-	return n.attr(), nil
+	attr := n.attr()
+	attr.Serial = n.serialAt(p.link())
+	return attr, nil
 }
 
 // Remove is unlink(2) and rmdir(2).

@@ -140,7 +140,7 @@ func (n node) attrValue() api.Attr {
 		Size: n.Size, Allocated: n.Allocated, Atime: n.Atime, Mtime: n.Mtime, Ctime: n.Ctime,
 		Version: n.Version, Target: n.Target, EmptiedAt: n.EmptiedAt, Writer: n.Writer, ACL: n.ACL, DefaultACL: n.DefaultACL,
 		Withheld: n.Withheld, Turns: n.Turns,
-		Mapped: n.Mapped, Torn: n.Torn, LostStores: n.LostStores, HandedOver: n.HandedOver, WasLinked: n.WasLinked, Restores: n.Restores,
+		Mapped: n.Mapped, Torn: n.Torn, LostStores: n.LostStores, HandedOver: n.HandedOver, Serial: n.SoleSerial(),
 	}
 	if n.IsDir() && !n.unlinked() {
 		a.Links = 2
@@ -153,6 +153,14 @@ func (n node) attrValue() api.Attr {
 		a.Allocated = min(a.Allocated, a.Size)
 	}
 	return a
+}
+
+// serialAt returns the Serial for the attributes of a node that was found by a name.
+func (n node) serialAt(link schema.Link) uint64 {
+	if n.IsDir() {
+		return n.SoleSerial()
+	}
+	return n.SerialOf(link)
 }
 
 // stat is attr with what a directory keeps outside its record.

@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"slices"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -84,21 +83,37 @@ func (n node) hasEntries(tx kv.Tx) bool {
 	return n.IsDir() && len(tx.Scan(schema.Entries.Of(n.id), 1)) > 0
 }
 
-// attach gives n the name. It must be followed by saveNames.
+func (p place) link() schema.Link { return schema.Link{Dir: p.dir.id, Name: p.name} }
+
+// attach gives n a new link. Like detach and relink, it must be followed by saveNames.
 func (c *Call) attach(p place, n node) {
+	n.AddLink(p.link())
+	c.putEntry(p, n)
+}
+
+// detach takes a link from n.
+func (c *Call) detach(p place, n node) {
+	n.DropLink(p.link())
+	c.deleteEntry(p, n)
+}
+
+// relink gives a link of n another name, which must be free.
+func (c *Call) relink(from, to place, n node) {
+	n.RenameLink(from.link(), to.link())
+	c.deleteEntry(from, n)
+	c.putEntry(to, n)
+}
+
+func (c *Call) putEntry(p place, n node) {
 	schema.Put(c.Tx, schema.EntryKey(p.dir.id, p.name), &schema.Entry{Inode: n.id, Type: n.kind()})
-	n.Links = append(n.Links, schema.Link{Dir: p.dir.id, Name: p.name})
 	c.inheritTrash(p.dir, n)
 	if n.IsDir() {
 		c.Tx.Add(schema.SubdirectoriesKey(p.dir.id), 1)
 	}
 }
 
-// detach takes the name from n. It must be followed by saveNames.
-func (c *Call) detach(p place, n node) {
+func (c *Call) deleteEntry(p place, n node) {
 	c.Tx.Delete(schema.EntryKey(p.dir.id, p.name))
-	n.Links = slices.DeleteFunc(n.Links, func(l schema.Link) bool { return l == schema.Link{Dir: p.dir.id, Name: p.name} })
-	n.WasLinked = n.WasLinked || len(n.Links) > 0
 	if n.IsDir() {
 		c.Tx.Add(schema.SubdirectoriesKey(p.dir.id), -1)
 	}

@@ -35,7 +35,27 @@ func (c *Call) GetAttr(r *api.InodeRequest) (*api.Attr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.stat(c.Tx), nil
+	attr := n.stat(c.Tx)
+	switch {
+	case r.Link != schema.Link{}:
+		attr.Serial = n.serialAt(r.Link)
+	case r.Serial != 0 && n.HasSerial(r.Serial):
+		attr.Serial = r.Serial
+	case r.Serial != 0:
+		attr.Serial = 0
+	}
+	return attr, nil
+}
+
+// RecordAt is Record for an inode that Lookup has found.
+func (c *Call) RecordAt(id paddock.Inode, link schema.Link) (api.Attr, error) {
+	n, err := load(c.Tx, id)
+	if err != nil {
+		return api.Attr{}, err
+	}
+	attr := n.attrValue()
+	attr.Serial = n.serialAt(link)
+	return attr, nil
 }
 
 // Record is GetAttr without what a directory keeps outside its record: its latest

@@ -70,8 +70,7 @@ func (c *Call) move(from, to place, source node, r *api.RenameRequest) (*api.Aff
 	if err := c.checkComplete(false, source); err != nil {
 		return nil, err
 	}
-	c.detach(from, source)
-	c.attach(to, source)
+	c.relink(from, to, source)
 	return c.finishRename(from, to, source), nil
 }
 
@@ -89,9 +88,8 @@ func (c *Call) replace(from, to place, source, target node, r *api.RenameRequest
 	if err := c.checkComplete(true, source); err != nil {
 		return nil, err
 	}
-	c.detach(from, source)
 	c.discard(to, target, schema.Replaced)
-	c.attach(to, source)
+	c.relink(from, to, source)
 	return c.finishRename(from, to, source, target), nil
 }
 
@@ -109,10 +107,10 @@ func (c *Call) exchange(from, to place, source, target node) (*api.Affected, err
 	if err := c.checkComplete(true, source, target); err != nil {
 		return nil, err
 	}
-	c.detach(from, source)
-	c.detach(to, target)
-	c.attach(to, source)
-	c.attach(from, target)
+	c.deleteEntry(to, target)
+	c.relink(from, to, source)
+	target.RenameLink(to.link(), from.link())
+	c.putEntry(from, target)
 	c.carryGuards(to.dir, from.dir, target)
 	return c.finishRename(from, to, source, target), nil
 }

@@ -108,9 +108,6 @@ func (c *Call) Restore(r *api.RestoreRequest) (*api.Attr, error) {
 	n.Mode = access.AfterRestore(n.attr(), &c.Caller)
 	c.takeFromTrash(n, link)
 	n.Trash.RestoredFrom = to.dir.trashLink(r.Entry)
-	if entry.Source == 0 { // truncated bytes have an inode that never had a name
-		n.Restores++
-	}
 	c.attach(to, n)
 	c.carryGuards(from, to.dir, n)
 	c.saveNames(n)

@@ -56,15 +56,17 @@ type Inode struct {
 	WriterUnmapped bool
 	// OldWriter and OldLaterWriters are how formats 1 to 5 stored the intents that are Writing. They are read as such, and never set.
 	OldWriter paddock.Epoch
-	// WasLinked says that it has lost one name while it had another, so a new name need not be an old one renamed.
-	WasLinked bool
-	// Restores counts its returns from the trash. A name that it has got by one is no old one renamed either.
-	Restores uint32
+	// Retired keeps the place of a field that formats before 6 used. Its value means nothing.
+	Retired bool
+	// LastSerial is no less than any that Serials has ever held. Formats before 6 have a count here, which will do.
+	LastSerial uint64
 	// Withheld says that an unlock has left stores for the Writer to publish, or, if the file is Torn, to lose.
 	Withheld bool
 	Turns    Turns
 	// See OldWriter.
 	OldLaterWriters []paddock.Epoch
+	// Serials has the serial of each of the Links. Only the methods in links.go may change the two.
+	Serials []uint64
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.

@@ -147,8 +147,8 @@ func (z *Entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 35
-	o = append(o, 0xdc, 0x0, 0x23)
+	// array header, size 36
+	o = append(o, 0xdc, 0x0, 0x24)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -221,8 +221,8 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "OldWriter")
 		return
 	}
-	o = msgp.AppendBool(o, z.WasLinked)
-	o = msgp.AppendUint32(o, z.Restores)
+	o = msgp.AppendBool(o, z.Retired)
+	o = msgp.AppendUint64(o, z.LastSerial)
 	o = msgp.AppendBool(o, z.Withheld)
 	o, err = z.Turns.MarshalMsg(o)
 	if err != nil {
@@ -236,6 +236,10 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "OldLaterWriters", za0002)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Serials)))
+	for za0003 := range z.Serials {
+		o = msgp.AppendUint64(o, z.Serials[za0003])
 	}
 	return
 }
@@ -565,17 +569,17 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.WasLinked, bts, err = msgp.ReadBoolBytes(bts)
+		z.Retired, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "WasLinked")
+			err = msgp.WrapError(err, "Retired")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Restores, bts, err = msgp.ReadUint32Bytes(bts)
+		z.LastSerial, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Restores")
+			err = msgp.WrapError(err, "LastSerial")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -622,6 +626,31 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Serials")
+			return
+		}
+		if zb0005 > zfac138b0limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Serials) >= int(zb0005) {
+			z.Serials = (z.Serials)[:zb0005]
+		} else {
+			z.Serials = make([]uint64, zb0005)
+		}
+		for za0003 := range z.Serials {
+			z.Serials[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Serials", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -657,10 +686,11 @@ func (z *Inode) Msgsize() (s int) {
 	} else {
 		s += z.Intents.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + z.OldWriter.Msgsize() + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + z.Turns.Msgsize() + msgp.ArrayHeaderSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize + msgp.BoolSize + z.OldWriter.Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + z.Turns.Msgsize() + msgp.ArrayHeaderSize
 	for za0002 := range z.OldLaterWriters {
 		s += z.OldLaterWriters[za0002].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Serials) * (msgp.Uint64Size))
 	return
 }
 

@@ -53,7 +53,7 @@ func (q *inquiry) entry(k kv.Key, value []byte, inDirectory bool) {
 		f.Inode, f.risky = entry.Inode, target == nil
 	case !slices.Contains(target.Links, link):
 		f = q.find(MissingLink, func() {
-			target.Links = append(target.Links, link)
+			target.AddLink(link)
 			q.save(entry.Inode, target)
 			q.inheritTrash(entry.Inode, target, link.Dir)
 			q.tx.Delete(schema.UnlinkedKey(entry.Inode))
@@ -95,13 +95,13 @@ func (q *inquiry) names(id paddock.Inode, record *schema.Inode, listed bool) {
 		f = q.find(Unreachable, func() { q.adopt(id, record) }, "no entry names inode %d", id)
 	case len(sound) < len(record.Links):
 		f = q.find(StrayLink, func() {
-			record.Links = sound
+			record.KeepLinks(sound...)
 			q.save(id, record)
 		}, "it has %d names, not %d", len(sound), len(record.Links))
 	case record.IsDir() && len(sound) > 1:
 		f = q.find(StrayLink, func() {
 			q.setEntry(sound[len(sound)-1], nil)
-			record.Links = sound[:len(sound)-1]
+			record.KeepLinks(sound[:len(sound)-1]...)
 			q.save(id, record)
 		}, "a directory has %d names", len(sound))
 	case listed && (!nameless || inTrash):
@@ -185,7 +185,9 @@ func (q *inquiry) adopt(id paddock.Inode, record *schema.Inode) {
 
 // attach makes link the inode's only name.
 func (q *inquiry) attach(id paddock.Inode, record *schema.Inode, link schema.Link) {
-	record.Links, record.Freeing = []schema.Link{link}, false
+	record.KeepLinks()
+	record.AddLink(link)
+	record.Freeing = false
 	q.save(id, record)
 	q.setEntry(link, &schema.Entry{Inode: id, Type: typeOf(record)})
 	if record.IsDir() {

@@ -30,7 +30,7 @@ type node struct {
 }
 
 func (n *node) reset(id paddock.Inode) {
-	*n = node{id: id, record: schema.Inode{Links: n.record.Links[:0]},
+	*n = node{id: id, record: schema.Inode{Links: n.record.Links[:0], Serials: n.record.Serials[:0]},
 		extents: n.extents[:0], badExtents: n.badExtents[:0], trimmings: n.trimmings[:0]}
 }
 
