@@ -28,6 +28,8 @@ type covers struct {
 	carried sync.Map
 	// delivered has each hardLink that has been carried, and may still be covered.
 	delivered sync.Map
+	// readOnly orders the start and the end of the refusals in name_covers_readonly.go.
+	readOnly sync.Mutex
 }
 
 type carriage struct {
@@ -131,6 +133,15 @@ func (fs *filesystem) carry(c *carriage) error {
 
 // renameCovered leaves its thread in an empty mount namespace, since the kernel renames nothing that is covered in the caller's.
 func (fs *filesystem) renameCovered(from, to string) error {
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return err
+	}
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		return err
+	}
+	if err := fs.makeCopyWritable(); err != nil {
+		return err
+	}
 	var dirs [2]int
 	for i, path := range []string{from, to} {
 		fd, err := unix.Open(filepath.Dir(path), unix.O_PATH|unix.O_CLOEXEC, 0)
@@ -142,12 +153,6 @@ func (fs *filesystem) renameCovered(from, to string) error {
 			return errElsewhere
 		}
 		dirs[i] = fd
-	}
-	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
-		return err
-	}
-	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
-		return err
 	}
 	if err := unix.Unmount("/", unix.MNT_DETACH); err != nil {
 		return err

@@ -32,6 +32,7 @@ const (
 	opLookup      = 1
 	opForget      = 2
 	opGetAttr     = 3
+	opSetAttr     = 4
 	opReadLink    = 5
 	opSymlink     = 6
 	opMknod       = 8
@@ -46,6 +47,7 @@ const (
 	opStatFS      = 17
 	opRelease     = 18
 	opFsync       = 20
+	opSetXattr    = 21
 	opGetXattr    = 22
 	opListXattr   = 23
 	opRemoveXattr = 24
@@ -96,7 +98,8 @@ type Device struct {
 	reader   *rawio.Reader
 	protocol *fuse.ProtocolServer
 	offered  uint64
-	minor    uint32 // of the kernel's protocol
+	minor    uint32                                           // of the kernel's protocol
+	judge    atomic.Pointer[func(*fuse.InHeader) fuse.Status] // see JudgeChanges
 
 	// keptLarges, which may be nil, holds spare buffers for good. The rest are in larges, until the collector takes them.
 	keptLarges chan *large

@@ -49,10 +49,31 @@ func (r request) origin() Origin {
 	return Program
 }
 
-// handle passes a request to the filesystem, unless Admit refuses it.
+// isChange reports whether the kernel would not have made the request for a read-only filesystem.
+// It leaves out those that need a file which is open for writing.
+func (r request) isChange() bool {
+	switch r.header().Opcode {
+	case opSetAttr, opSymlink, opMknod, opMkdir, opUnlink, opRmdir, opRename, opRename2, opLink, opCreate, opSetXattr, opRemoveXattr:
+		return true
+	case opOpen:
+		return (*fuse.OpenIn)(unsafe.Pointer(&r.frame[0])).Flags&(syscall.O_ACCMODE|syscall.O_TRUNC) != syscall.O_RDONLY
+	}
+	return false
+}
+
+// JudgeChanges names a function that is asked about each request which would change anything, or open a file for writing.
+// A failure is the request's answer. Nil ends that.
+func (d *Device) JudgeChanges(judge func(*fuse.InHeader) fuse.Status) { d.judge.Store(&judge) }
+
+// handle passes a request to the filesystem, unless Admit or the judge of changes refuses it.
 func (d *Device) handle(r request, reply []byte) (int, fuse.Status) {
 	if r.header().Pid == 0 && d.Admit != nil {
 		if status := d.Admit(r.header(), r.origin()); !status.Ok() {
+			return 0, status
+		}
+	}
+	if judge := d.judge.Load(); judge != nil && *judge != nil && r.isChange() {
+		if status := (*judge)(r.header()); !status.Ok() {
 			return 0, status
 		}
 	}

@@ -146,6 +146,21 @@ func (t Thread) FollowsLinksOn(device uint64) (follows bool) {
 	return follows
 }
 
+// ReadOnly says which of a mount's two flags of that name are set.
+type ReadOnly struct{ Mount, Superblock bool }
+
+// ReadOnlyAt returns the flags of the device's mount at a place, in the mount namespace of this process.
+func ReadOnlyAt(place string, device uint64) (state ReadOnly, mounted bool) {
+	const number, mountpoint, options = 2, 4, 5
+	table, _ := os.ReadFile("/proc/self/mountinfo") // then nothing is known to be mounted
+	for line := range strings.Lines(string(table)) {
+		if fields := strings.Split(line, " "); len(fields) > options && fields[number] == deviceName(device) && unescape(fields[mountpoint]) == place {
+			state, mounted = ReadOnly{strings.HasPrefix(fields[options], "ro"), strings.HasPrefix(fields[len(fields)-1], "ro")}, true
+		}
+	}
+	return state, mounted
+}
+
 func deviceName(device uint64) string {
 	return fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device))
 }
