@@ -2,6 +2,7 @@
 
 - [A bound file, and an open directory, were freed under their users](bug-a-bound-file-was-freed.md)
 - [A close changed the times that fstat had shown](bug-a-close-changed-the-times-that-fstat-had-shown.md)
+- [A create in the top directory waited for its own lock](bug-a-create-at-the-top-waited-for-its-own-lock.md)
 - [A directory's ctime stayed in the future](bug-a-directorys-ctime-stayed-in-the-future.md)
 - [A directory's time stayed in the future](bug-a-directorys-time-stayed-in-the-future.md)
 - [`futimens` deadlocked with a rename once the kernel had shed its names](bug-a-forgotten-name-deadlocked-futimens.md)
