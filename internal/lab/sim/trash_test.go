@@ -33,7 +33,7 @@ func (c *Cluster) describeTree(m *Mount, files []string) map[string]api.Attr {
 			attr, err := trashOn{m}.attr(name)
 			c.Must(err)
 			attr.Ctime, attr.Writer = 0, 0
-			attr.Restores = 0 // no program sees it
+			attr.Serial = 0 // no program sees it
 			attrs[name] = attr
 		}
 	}

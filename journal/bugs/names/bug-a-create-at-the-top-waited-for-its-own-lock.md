@@ -5,7 +5,7 @@
 **How it showed.** After the kernel had shed its unused names, each create with `O_RDWR` in the top directory took 9.3 s, and a listing beside it 8.3 s.
 
 **Cause.** A look-up tells a file's record which size the kernel has. A create did that only after it had opened the file, so the open found the size unknown, and had a helper thread set it.
-The kernel had no such inode yet, so the thread could not come by a handle. It came through the lobby, whose name it had to look up again under the lock of the top directory, which the create held. It gave up three times, after 3 s each.
+The kernel had no such inode yet, so the thread could not come by a handle. It came through the lobby, whose name it had to look up again under the lock of the top directory, which the create held. The create went on only once its waits for that thread had run out.
 
 **Fix.** A create tells the record first, as a look-up does. No create of a new file needs a helper thread any more, in any directory.
 
