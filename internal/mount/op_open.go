@@ -103,8 +103,7 @@ func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, a
 // opened chooses how the kernel treats a file. If it fails, it releases the handle.
 //
 // Reads and writes bypass the page cache: a read of pages can return their padding, and a write changes them before it asks.
-// But before Linux 6.6 only cached files can be mapped shared. Later, each mmap(2) of a direct one
-// drops every page of the file unasked, even beneath a read. So a file that may be stored to is cached.
+// But before Linux 6.6 only cached files can be mapped shared.
 func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, out *fuse.OpenOut) error {
 	mode := flags & syscall.O_ACCMODE
 	f := &openFile{Handle: handle, record: fs.inodes.Use(handle.Inode()), reads: mode != syscall.O_WRONLY, stores: mode == syscall.O_RDWR,
@@ -124,7 +123,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	if keepPages {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
-	if f.reads && (!fs.mapsDirectFiles || f.stores || f.OthersMayStore()) || fs.syncsThroughPages(r, f, flags) {
+	if f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, f, flags) {
 		handle.WritesThroughPages()
 	} else {
 		out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true
