@@ -102,7 +102,7 @@ func (l *loss) sparesTurn(pagedAt *uint64) bool {
 	return l.err == errLostStores && (l.handedOver || pagedAt != nil && l.number > *pagedAt)
 }
 
-var errLostRead = fmt.Errorf("the pages of a map were recalled during a direct read into them: %w", syscall.EIO)
+var errLostRead = fmt.Errorf("the pages of a map were dropped during a direct read into them: %w", syscall.EIO)
 
 // LoseRead fails the next sync of each handle that is open.
 func (c *Client) LoseRead(inode paddock.Inode) {

@@ -28,7 +28,9 @@ type openFile struct {
 	syncs  bool // it has O_DSYNC
 
 	openedAt  time.Time
-	opener    proc.Thread // until noteOpeners has seen to it
+	opener    proc.Thread
+	noted     bool        // by noteOpeners
+	passedOn  atomic.Bool // another process has loaded pages through it
 	lockCalls lockCalls
 	retired   atomic.Bool   // see generations.go
 	caughtUp  atomic.Uint64 // the file's version as of its open, or of catchUpWith

@@ -2,9 +2,10 @@ package mount
 
 import (
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
@@ -12,49 +13,115 @@ import (
 	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
 
-// A search for direct readers that takes longer than slowSearch is good for four times as long as it took.
-const slowSearch = 5 * time.Millisecond
+// mapsPatience is how long a look at a process's maps may take. One that is in mmap(2) holds their lock while it waits for a write-back.
+const mapsPatience = 100 * time.Millisecond
 
-// directReaders are the mappers that have been seen with an O_DIRECT descriptor.
-type directReaders struct {
-	mu        sync.Mutex
-	processes []proc.Thread
-	goodUntil time.Time
-}
-
-func (ds *directReaders) among(mappers *sync.Map) []proc.Thread {
-	asked := time.Now()
-	ds.mu.Lock()
-	defer ds.mu.Unlock()
-	if asked.Before(ds.goodUntil) {
-		return ds.processes
-	}
-	known, began := ds.processes, time.Now()
-	ds.processes, ds.goodUntil = nil, began
-	for key := range mappers.Range {
-		if process := key.(proc.Thread); slices.Contains(known, process) || process.MayReadDirectly() {
-			ds.processes = append(ds.processes, process)
-		}
-	}
-	if took := time.Since(began); took > slowSearch {
-		ds.goodUntil = time.Now().Add(4 * took)
-	}
-	return ds.processes
-}
-
-// An evicter completes vfs.Kernel.
+// An evicter completes vfs.Kernel with what concerns direct reads into shared maps.
 type evicter struct {
 	kernel
-	directReaders directReaders
+	readers *lru.Cache[proc.Thread, *directReader]
 }
 
-func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
-	file := proc.File{Device: k.number, Inode: uint64(inode)}
-	all := k.mapsOfDirectReaders(file)
-	for _, maps := range all {
-		maps.PageOut()
+func newEvicter(fs *filesystem) *evicter {
+	readers, _ := lru.New[proc.Thread, *directReader](readersKept) // fails only for a size below 1
+	return &evicter{kernel{fs}, readers}
+}
+
+// A directReader is a process that may have a shared map, and has been seen with an O_DIRECT descriptor or an io_uring.
+type directReader struct {
+	overdue atomic.Int32 // looks at its maps
+}
+
+// holdsUnlessStuck returns what the look does, or true if the process keeps its maps locked.
+func (d *directReader) holdsUnlessStuck(look func() bool) bool {
+	if d.overdue.Load() > 0 {
+		return true
 	}
-	if e.Needed = len(all) > 0; !e.Needed {
+	seen := make(chan bool, 1)
+	go func() { seen <- look() }()
+	select {
+	case holds := <-seen:
+		return holds
+	case <-time.After(mapsPatience):
+		d.overdue.Add(1)
+		go func() {
+			<-seen
+			d.overdue.Add(-1)
+		}()
+		return true
+	}
+}
+
+// noteLoader is for a thread that loads pages of a file which some node maps for storing.
+func (f *openFile) noteLoader(thread proc.Thread) {
+	if f.stores && thread != f.opener && !f.passedOn.Load() && thread.Leader() != f.opener.Leader() {
+		f.passedOn.Store(true)
+	}
+}
+
+// storers returns the processes whose maps of the file, or whose descendants' maps, can be stored to. Such a map needs an O_RDWR descriptor.
+// If one has outlasted its opener or has been passed on, any known mapper may have it.
+func (fs *filesystem) storers(inode paddock.Inode) (processes []proc.Thread) {
+	strayed := false
+	for _, f := range fs.files.all() {
+		if f.stores && f.Inode() == inode {
+			opener := f.opener.Leader()
+			processes, strayed = append(processes, opener), strayed || opener == 0 || f.passedOn.Load()
+		}
+	}
+	if strayed {
+		for process := range fs.mappers.Range {
+			processes = append(processes, process.(proc.Thread))
+		}
+	}
+	return processes
+}
+
+// anyDirectReader reports whether the test holds for one that may store to the file.
+func (k *evicter) anyDirectReader(inode paddock.Inode, test func(proc.Thread, proc.Sources, *directReader) bool) bool {
+	seen := map[proc.Thread]bool{0: true}
+	for pending := k.storers(inode); len(pending) > 0; pending = pending[1:] {
+		process := pending[0]
+		if seen[process] {
+			continue
+		}
+		seen[process], pending = true, append(pending, process.Children()...)
+		sources, executes := process.SourcesUnlessExecuting(k.number)
+		reader, known := k.readers.Get(process)
+		if !known && (sources.Direct || sources.Ring || sources.Submitting) {
+			reader = new(directReader)
+			k.readers.Add(process, reader)
+		}
+		if reader != nil && !executes && test(process, sources, reader) {
+			return true
+		}
+	}
+	return false
+}
+
+func (k *evicter) MayBeReadInto(inode paddock.Inode, landed func() bool) bool {
+	return k.anyDirectReader(inode, func(process proc.Thread, sources proc.Sources, reader *directReader) bool {
+		mapped := func(test func(proc.Maps) bool) bool {
+			return reader.holdsUnlessStuck(func() bool {
+				maps, has := proc.MapsOf(process, proc.File{Device: k.number, Inode: uint64(inode)})
+				return has && test(maps)
+			})
+		}
+		return sources.MayBeRead() && mapped(sources.MayBeReadInto) || landed() && mapped(func(proc.Maps) bool { return true })
+	})
+}
+
+func (k *evicter) MapsDropPages() bool { return k.mapsDirectFiles }
+
+func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
+	k.anyDirectReader(inode, func(process proc.Thread, _ proc.Sources, _ *directReader) bool {
+		if maps, has := proc.MapsOf(process, proc.File{Device: k.number, Inode: uint64(inode)}); has {
+			e.Needed = true
+			maps.PageOut()
+		}
+		return false
+	})
+	if !e.Needed {
 		return e
 	}
 	_ = k.reopen(inode, keepingVisit, func(fd int) { // the pages show what has come of it
@@ -64,23 +131,9 @@ func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
 	if e.Gone = k.Missing(inode, pages); !k.mapsDirectFiles && !k.hidesUnfilled.Load() {
 		e.Gone = slices.DeleteFunc(slices.Clone(pages), func(index uint64) bool { return k.hasPage(inode, index) })
 	}
-	e.Reading = len(e.Gone) < len(pages) // nothing shows whether a read holds those that are left
 	return e
 }
 
 func (k *evicter) hasPage(inode paddock.Inode, index uint64) bool {
 	return k.ReadCache(inode, index*uint64(unix.Getpagesize()), make([]byte, 1)) > 0
-}
-
-func (k *evicter) IsReadInto(inode paddock.Inode) bool {
-	return slices.ContainsFunc(k.mapsOfDirectReaders(proc.File{Device: k.number, Inode: uint64(inode)}), proc.Maps.AreReadInto)
-}
-
-func (k *evicter) mapsOfDirectReaders(file proc.File) (all []proc.Maps) {
-	for _, process := range k.directReaders.among(&k.mappers) {
-		if maps, has := proc.MapsOf(process, file); has {
-			all = append(all, maps)
-		}
-	}
-	return all
 }

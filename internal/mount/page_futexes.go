@@ -28,9 +28,9 @@ func (fs *filesystem) noteMapper(thread proc.Thread) {
 // noteOpeners finds those who opened such a file before it was first mapped. Another process may load all their pages.
 func (fs *filesystem) noteOpeners() {
 	for _, f := range fs.files.all() {
-		if f.opener != 0 && f.reads && f.LastAttr().Mapped {
+		if !f.noted && f.reads && f.LastAttr().Mapped {
 			fs.noteMapper(f.opener)
-			f.opener = 0
+			f.noted = true
 		}
 	}
 }

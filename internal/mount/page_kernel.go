@@ -38,7 +38,7 @@ func (fs *filesystem) newInodes() *vfs.Table {
 	if !fs.mapsDirectFiles {
 		slack = cache.Slack
 	}
-	inodes := vfs.NewTable(&evicter{kernel: kernel{fs}}, holder{fs.client}, slack)
+	inodes := vfs.NewTable(newEvicter(fs), holder{fs.client}, slack)
 	fs.client.OnDelegationRecall(func(inode paddock.Inode, _ bool) { inodes.Recall(inode) })
 	return inodes
 }

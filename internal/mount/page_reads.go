@@ -2,11 +2,8 @@ package mount
 
 import (
 	"cmp"
-	"slices"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
 )
@@ -28,6 +25,7 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 		if attr := f.LastAttr(); attr.Mapped && mayBeForMap() {
 			f.record.NoteOthersStores()
 			fs.noteMapper(r.thread())
+			f.noteLoader(r.thread())
 		}
 		return f.ReadPages(r.ctx, into, offset)
 	}
@@ -105,7 +103,7 @@ func (fs *filesystem) settleFor(r *request, f *openFile) (uint64, error) {
 	reader := r.thread()
 	call, err := fs.callIn(r)
 	count, hidden := fs.threads.Reads(reader)
-	if hidden == nil && slices.Contains([]int{unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2}, call.Number) {
+	if hidden == nil && call.IsRead() {
 		err = f.record.BeginRead(r.ctx, uint32(reader), unlessStuck(func() bool {
 			now, err := fs.threads.Reads(reader)
 			return err != nil || now != count

@@ -4,23 +4,108 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// MayReadDirectly reports whether the thread has a file open for reading with O_DIRECT.
-func (t Thread) MayReadDirectly() bool {
-	entries, _ := os.ReadDir(t.path("fdinfo"))
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		descriptor, _ := strconv.ParseUint(entry.Name(), 10, 32)
-		return t.readsDirectly(uint32(descriptor))
+// Sources are a process's means to have a read pin its memory. To find them takes no lock that mmap(2) holds.
+type Sources struct {
+	Direct     bool // a descriptor that reads with O_DIRECT
+	Ring       bool // an io_uring
+	Submitting bool // a thread is in io_submit(2), where a read of a FUSE file waits
+
+	ringIsBusy bool
+	hasAIO     bool     // some process of the machine has set up Linux AIO
+	reading    []Thread // that may be in a blocking read with O_DIRECT
+}
+
+// Sources leaves out the blocking reads from the device. A mount stores the bytes of those through the map, and they may be waiting for it.
+func (t Thread) Sources(device uint64) (s Sources) {
+	var foreign []uint64
+	for _, name := range namesIn(t.path("fd")) {
+		descriptor, _ := strconv.ParseUint(name, 10, 32)
+		info, path := t.fdinfo(uint32(descriptor)), t.path("fd/"+name)
+		flags, _ := strconv.ParseUint(field(info, "flags"), 8, 32)
+		if flags&unix.O_DIRECT != 0 && flags&unix.O_ACCMODE != unix.O_WRONLY {
+			if on, _, _ := Identify(path); on != device {
+				foreign = append(foreign, descriptor)
+			}
+			s.Direct = true
+		} else if link, _ := os.Readlink(path); link == "anon_inode:[io_uring]" {
+			submitted := field(info, "SqTail") // which is not shown while the ring is locked
+			s.Ring, s.ringIsBusy = true, s.ringIsBusy || submitted == "" || submitted != field(info, "CqTail")
+		}
+	}
+	events, _ := os.ReadFile("/proc/sys/fs/aio-nr")
+	if s.hasAIO = len(events) > 0 && events[0] != '0'; !s.hasAIO && len(foreign) == 0 {
+		return s
+	}
+	for _, thread := range threadsOf(strconv.Itoa(int(t))) {
+		call, running, _ := thread.BlockedIn()
+		s.Submitting = s.Submitting || call.Number == unix.SYS_IO_SUBMIT
+		if running && len(foreign) > 0 || call.IsRead() && slices.Contains(foreign, call.Args[0]) {
+			s.reading = append(s.reading, thread)
+		}
+	}
+	return s
+}
+
+// SourcesUnlessExecuting is Sources for a mount that the process may be waiting for.
+// In execve(2) it holds a lock that its files in /proc need, while it writes back its maps and closes its descriptors.
+func (t Thread) SourcesUnlessExecuting(device uint64) (_ Sources, executes bool) {
+	const pause = time.Millisecond
+	found := make(chan Sources, 1)
+	go func() { found <- t.Sources(device) }()
+	for {
+		select {
+		case s := <-found:
+			return s, false
+		case <-time.After(pause):
+			if t.IsExecuting() {
+				return Sources{}, true
+			}
+		}
+	}
+}
+
+func (s Sources) mayBeReadUnseen() bool {
+	return s.ringIsBusy || s.Submitting || s.Direct && (s.Ring || s.hasAIO)
+}
+
+// MayBeRead reports whether a read that pins memory may be under way.
+func (s Sources) MayBeRead() bool { return s.mayBeReadUnseen() || len(s.reading) > 0 }
+
+// MayBeReadInto is MayBeRead for some of the process's maps. It takes their lock.
+func (s Sources) MayBeReadInto(ms Maps) bool {
+	if s.mayBeReadUnseen() && (s.Ring || ms.process.HasRings()) {
+		return true
+	}
+	return slices.ContainsFunc(s.reading, func(t Thread) bool {
+		call, running, _ := t.BlockedIn()
+		buffers := t.readBuffers(call)
+		return running || call.IsRead() && buffers == nil || slices.ContainsFunc(buffers, func(b struct{ Address, Length uint64 }) bool {
+			return slices.ContainsFunc(ms.ranges, func(m sharedMap) bool { return b.Address < m.to && m.from < b.Address+b.Length })
+		})
 	})
 }
 
-func (t Thread) readsDirectly(descriptor uint32) bool {
-	flags, _ := strconv.ParseUint(field(t.fdinfo(descriptor), "flags"), 8, 32)
-	return flags&unix.O_DIRECT != 0 && flags&unix.O_ACCMODE != unix.O_WRONLY
+// IsRead reports whether the call is read(2), or one like it that blocks.
+func (c Call) IsRead() bool {
+	return slices.Contains([]int{unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2}, c.Number)
+}
+
+// Children returns the processes that any of its threads has started.
+func (t Thread) Children() (children []Thread) {
+	for _, thread := range threadsOf(strconv.Itoa(int(t))) {
+		for word := range strings.FieldsSeq(string(thread.read("children"))) {
+			child, _ := strconv.ParseUint(word, 10, 32)
+			children = append(children, Thread(child))
+		}
+	}
+	return children
 }
 
 // Maps are one process's shared maps of a file.
@@ -35,7 +120,7 @@ func MapsOf(process Thread, file File) (Maps, bool) {
 	return Maps{process, ranges}, len(ranges) > 0
 }
 
-// PageOut unmaps the pages that no other process has mapped, as a shortage of memory would. It does nothing without CAP_SYS_NICE.
+// PageOut unmaps the pages that no other process has mapped, as a shortage of memory would.
 func (ms Maps) PageOut() {
 	const stepBytes = 1 << 30 // a call takes less than twice that
 	pidfd, err := unix.PidfdOpen(int(ms.process), 0)
@@ -49,25 +134,4 @@ func (ms Maps) PageOut() {
 			_, _, _ = unix.Syscall6(unix.SYS_PROCESS_MADVISE, uintptr(pidfd), uintptr(unsafe.Pointer(&step)), 1, unix.MADV_PAGEOUT, 0, 0)
 		}
 	}
-}
-
-// AreReadInto reports whether a thread is seen to sleep in a direct read into one of them.
-// One from the map's own mount does not count: that stores it through the map, and may itself be waiting for a recall.
-func (ms Maps) AreReadInto() bool {
-	for _, t := range threadsOf(strconv.Itoa(int(ms.process))) {
-		call, _, _ := t.BlockedIn()
-		for _, b := range t.readBuffers(call) {
-			if slices.ContainsFunc(ms.ranges, func(m sharedMap) bool { return b.Address < m.to && m.from < b.Address+b.Length }) &&
-				t.readsDirectly(uint32(call.Args[0])) && !ms.shareDeviceWith(call.Args[0]) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func (ms Maps) shareDeviceWith(descriptor uint64) bool {
-	return slices.ContainsFunc(Find(uint32(ms.process)).Descriptors(), func(d Descriptor) bool {
-		return uint64(d.number) == descriptor && d.Device == ms.ranges[0].Device
-	})
 }

@@ -137,10 +137,11 @@ func (f *File) NoteUnlock() {
 	f.handedOver = f.held == delegation.Exclusive && f.paged
 }
 
-// Rest gives back a delegation that serves no purpose.
+// Rest gives back a delegation that serves no purpose, and lets go of the pages of direct reads that have ended.
 func (f *File) Rest() {
 	f.mu.Lock()
 	defer f.unlock()
+	f.unpinIfIdle()
 	if f.handedOver || f.held != delegation.None && f.users == 0 && !f.hasPages() && time.Since(f.usedAt) > idleFor {
 		f.recall()
 	}

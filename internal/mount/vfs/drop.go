@@ -123,11 +123,7 @@ func (f *File) letThrough(l *load) {
 func (f *File) invalidate() {
 	serial := f.serial
 	f.invalidating = true
-	call := func() { f.table.kernel.Invalidate(f.inode) }
-	if evicted := f.closed && !f.isLost(); f.storable && !evicted {
-		call = f.tellingOfLostReads(call)
-	}
-	f.spawn(call, func() {
+	f.spawn(func() { f.table.kernel.Invalidate(f.inode) }, func() {
 		f.invalidating = false
 		f.forgetPages(serial)
 	})
@@ -150,9 +146,8 @@ func (f *File) forgetMissing(s span) {
 
 // forgetGone spares the pages that have been loaded since the kernel was asked.
 func (f *File) forgetGone(indices []uint64, asked uint64) {
-	for _, index := range indices {
-		if p, ok := f.pages[index]; ok && p.load <= asked {
-			f.forgetPage(index)
-		}
-	}
+	f.forget(slices.DeleteFunc(indices, func(index uint64) bool {
+		p, tracked := f.pages[index]
+		return !tracked || p.load > asked
+	}))
 }

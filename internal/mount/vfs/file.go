@@ -44,8 +44,6 @@ type File struct {
 
 	grants uint64 // counts the delegations; see handback.go
 
-	// See keeping.go.
-
 	// busy keeps loads out while the bytes, the size or the pages are being changed.
 	busy bool
 
@@ -69,6 +67,9 @@ type File struct {
 	pages        map[uint64]page // by index
 	untracked    uint64          // the latest load that is not in pages and may be in the kernel, or 0
 	invalidating bool
+
+	pinned   map[uint64]bool // by index; see pinned.go
+	evicting bool            // see evict.go
 
 	padding padding
 
@@ -116,6 +117,7 @@ func (f *File) Open(ctx context.Context, reads, writes bool) (keepPages bool, er
 func (f *File) Close(reads bool) {
 	f.mu.Lock()
 	defer f.unlock()
+	f.checkPinned(everyPage)
 	f.descriptors--
 	f.unfinished = f.unfinished && f.descriptors > 0
 	if reads {
@@ -134,6 +136,7 @@ func (f *File) Close(reads bool) {
 		r.undelegated = true
 	}
 	f.paged, f.storable, f.showsStores, f.padding = false, false, false, padding{}
+	f.pinned = nil
 	f.forgetPages(f.serial)
 	f.recall()
 }

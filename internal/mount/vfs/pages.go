@@ -60,9 +60,7 @@ func (f *File) Load(ctx context.Context, thread uint32, offset uint64, into []by
 	f.paged, f.parked, f.unanswered = true, append(f.parked, l), append(f.unanswered, l)
 	isThis := func(other *load) bool { return other == l }
 	defer func() { f.unanswered = slices.DeleteFunc(f.unanswered, isThis) }()
-	for _, index := range f.pagesIn(l.span) {
-		f.forgetPage(index)
-	}
+	f.forget(f.pagesIn(l.span))
 	served := false
 	f.table.parked.Add(1)
 	unpark := sync.OnceFunc(func() {
@@ -149,18 +147,18 @@ func (f *File) setPage(index uint64, p page) {
 	f.table.tracked.Add(int64(len(f.pages) - before))
 }
 
-func (f *File) forgetPage(index uint64) {
-	delete(f.pages, index)
-	f.table.tracked.Add(-1)
+// forget is for tracked pages that have left the kernel.
+func (f *File) forget(indices []uint64) {
+	for _, index := range indices {
+		delete(f.pages, index)
+	}
+	f.table.tracked.Add(-int64(len(indices)))
+	f.noteGone(indices)
 }
 
 // forgetPages notes that the pages of every load up to that one are gone.
 func (f *File) forgetPages(serial uint64) {
-	for index, p := range f.pages {
-		if p.load <= serial {
-			f.forgetPage(index)
-		}
-	}
+	f.forgetGone(slices.Collect(maps.Keys(f.pages)), serial)
 	if len(f.pages) == 0 {
 		f.pages = nil
 	}

@@ -58,6 +58,7 @@ func (f *File) giveBack() {
 		f.closed = false
 		_ = f.await(ctx, func() bool { return !f.mustYield() }) // the next turn waits on
 	}
+	f.evicting = false
 	f.release()
 }
 

@@ -28,6 +28,7 @@ func sumOf(data []byte, n uint64) uint64 {
 
 // WriteBack runs take, which hands pages to the client, or abandon if they would undo a write, or publish one that found no room. The kernel takes refused ones for clean, so they must go.
 func (f *File) WriteBack(offset uint64, data []byte, take func() bool, abandon func()) {
+	pinned := f.mayBePinned(offset, data)
 	f.copying.RLock()
 	defer f.copying.RUnlock()
 	f.mu.Lock()
@@ -43,7 +44,7 @@ func (f *File) WriteBack(offset uint64, data []byte, take func() bool, abandon f
 	for _, index := range f.pagesIn(s) {
 		f.setPage(index, page{load: f.pages[index].load, writeBack: f.serial, sum: sumOf(data, index-s.from)})
 	}
-	if !taken {
+	if f.notePins(s, pinned); !taken {
 		f.recall()
 	}
 }
@@ -52,10 +53,12 @@ func (f *File) WriteBack(offset uint64, data []byte, take func() bool, abandon f
 //
 // Before a sync, a close or a direct read the kernel writes back the pages that are dirty. But a fault makes a page writable before it
 // marks it dirty, and another thread can store to it in between. To drop the pages would find those, but a disk may be reading into them.
+// A page that an asynchronous read has filled becomes dirty only when a worker of the kernel gets to it, so that is waited for much longer.
 func (f *File) TakeStores(ctx context.Context, offset, end uint64) error {
 	f.mu.Lock()
 	defer f.unlock()
-	s, since := pagesOf(offset, end), f.serial
+	s, since, began := pagesOf(offset, end), f.serial, time.Now()
+	defer f.checkPinned(s)
 	suspects := f.pagesIn(s)
 	for pause := time.Duration(0); ; pause = max(2*pause, firstDirtyPause) {
 		switch suspects = f.differing(suspects, since); {
@@ -63,7 +66,10 @@ func (f *File) TakeStores(ctx context.Context, offset, end uint64) error {
 			return nil
 		case ctx.Err() != nil:
 			return paddock.ErrUnavailable
-		case pause > lastDirtyPause:
+		case pause <= lastDirtyPause:
+		case time.Since(began) < readPatience && slices.ContainsFunc(suspects, func(index uint64) bool { return f.pinned[index] }):
+			pause = lastDirtyPause
+		default:
 			return f.dropInOrder(ctx, s)
 		}
 		f.sleepUntil(ctx, time.Now().Add(pause))
@@ -112,6 +118,16 @@ func (f *File) MayHaveStores() bool {
 
 // differing returns those of the pages that the kernel has with other bytes than the client, and has not written back since then.
 func (f *File) differing(indices []uint64, since uint64) (left []uint64) {
+	f.eachHeld(indices, func(index uint64, held []byte) {
+		if p := f.pages[index]; held != nil && p.sum != 0 && max(p.load, p.writeBack) <= since && p.sum != sumOf(held, 0) {
+			left = append(left, index)
+		}
+	})
+	return left
+}
+
+// eachHeld visits the pages, which are in order, with the bytes that the kernel has there. Those of a missing page are nil.
+func (f *File) eachHeld(indices []uint64, visit func(index uint64, held []byte)) {
 	buffer := make([]byte, uint64(min(len(indices), comparedPages))*pageBytes)
 	for len(indices) > 0 {
 		run, n := 1, 0
@@ -119,15 +135,15 @@ func (f *File) differing(indices []uint64, since uint64) (left []uint64) {
 			run++
 		}
 		f.unlocked(func() { n = f.table.kernel.ReadCache(f.inode, indices[0]*pageBytes, buffer[:uint64(run)*pageBytes]) })
-		got := pagesOf(0, uint64(n)).to
-		for i, index := range indices[:got] {
-			if p := f.pages[index]; p.sum != 0 && max(p.load, p.writeBack) <= since && p.sum != sumOf(buffer[:n], uint64(i)) {
-				left = append(left, index)
-			}
+		if n == 0 {
+			visit(indices[0], nil)
+			indices = indices[1:]
 		}
-		indices = indices[max(got, 1):]
+		for held := range slices.Chunk(buffer[:n], int(pageBytes)) {
+			visit(indices[0], held)
+			indices = indices[1:]
+		}
 	}
-	return left
 }
 
 func (f *File) markStorable() {

@@ -10,6 +10,7 @@
 //     which is kept until it has landed (changes.go).
 //  4. A write first drops the pages that it covers, so that no older page is written back over it (drop.go).
 //  5. The size does not rise over the padding of a page that a reader has in hand (padding.go).
+//  6. If a page leaves the kernel while a direct read may be filling it, the next sync fails (pinned.go). A recall first waits for the read (evict.go).
 //
 // A file that is only written, or only read with read(2), needs no delegation here, unless a Write asks for one.
 //
@@ -63,8 +64,10 @@ type Kernel interface {
 	Invalidate(paddock.Inode)
 	// Evict writes back and reclaims those of the pages that nothing holds, if a program may read directly into a map of the file.
 	Evict(inode paddock.Inode, pages []uint64) Eviction
-	// IsReadInto reports whether a thread is seen to wait in such a read.
-	IsReadInto(paddock.Inode) bool
+	// MayBeReadInto reports whether such a read may be under way. If none is, but a program makes them, it asks whether one has just landed.
+	MayBeReadInto(inode paddock.Inode, landed func() bool) bool
+	// MapsDropPages reports whether an mmap(2) can drop every page of its file, with no request.
+	MapsDropPages() bool
 	// Sweep is Invalidate for the pages of a range.
 	Sweep(inode paddock.Inode, offset, end uint64)
 	// WriteBack writes back the dirty pages, and leaves them.

@@ -163,8 +163,12 @@ func (w *world) do(ctx context.Context, words []string) {
 		w.with(func() { w.silent = words[0] == "silence" })
 	case "starve", "run":
 		w.with(func() { w.starved = words[0] == "starve" })
-	case "pin", "unpin":
-		w.with(func() { w.pinned = new(words[0] == "pin") })
+	case "pin", "unpin": // the first page
+		w.with(func() { w.pinned, w.stored = new(words[0] == "pin"), w.stored || words[0] == "pin" })
+	case "writeback":
+		w.WriteBack(inode)
+	case "mmap": // of a direct descriptor
+		w.Invalidate(inode)
 	case "later":
 	case "unlock", "msync":
 		w.file.HandBack(ctx, words[0] == "msync")
@@ -363,10 +367,20 @@ func (w *world) Publish(context.Context, paddock.Inode) { w.say("publish") }
 func (w *world) Between(paddock.Inode, uint32)          { w.say("end the call") }
 func (w *world) Patience() time.Duration                { return time.Minute }
 
+func (w *world) MapsDropPages() bool { return true }
+
+func (w *world) MayBeReadInto(_ paddock.Inode, landed func() bool) bool {
+	pinned := locked(w, func() *bool { return w.pinned })
+	return pinned != nil && (*pinned || landed())
+}
+
 func (w *world) Evict(_ paddock.Inode, pages []uint64) vfs.Eviction {
+	if locked(w, func() bool { return w.pinned != nil }) {
+		w.WriteBack(inode)
+	}
 	return locked(w, func() vfs.Eviction {
 		if w.pinned == nil || *w.pinned {
-			return vfs.Eviction{Needed: w.pinned != nil, Reading: w.pinned != nil}
+			return vfs.Eviction{Needed: w.pinned != nil}
 		}
 		clear(w.pages)
 		return vfs.Eviction{Needed: true, Gone: pages}
