@@ -25,17 +25,26 @@ func (fs *filesystem) retireLostFiles(ctx context.Context) error {
 		if len(readers) == 0 {
 			continue
 		}
-		file := fs.inodes.Use(inode)
-		err := file.Drop(ctx)
-		if file.Done(); err != nil {
+		if err := fs.renew(ctx, inode); err != nil {
 			for _, f := range readers {
 				f.retired.Store(false)
 			}
-			return err
+			return fmt.Errorf("a process that has lost its lock of inode %d may still use that file's pages: %w", inode, err)
 		}
-		fs.generations.Store(inode, fs.generation(inode)+1)
 	}
 	return nil
+}
+
+// renew has a visitor look the file up, since only that makes the kernel give up the first inode. An open through /proc/self/fd or a bind mount looks up nothing.
+func (fs *filesystem) renew(ctx context.Context, inode paddock.Inode) error {
+	file := fs.inodes.Use(inode)
+	defer file.Done()
+	if err := file.Drop(ctx); err != nil {
+		return err
+	}
+	fs.generations.Store(inode, fs.generation(inode)+1)
+	_, err := fs.peek(inode, fs.unchanged(inode), func(int) {})
+	return err
 }
 
 func (fs *filesystem) generation(inode paddock.Inode) uint64 {
