@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"context"
+	"fmt"
 	"syscall"
 	"time"
 
@@ -21,10 +22,9 @@ const (
 // A reply is one that sets the kernel's size whenever its caller next runs, however late that is.
 // The caller holds the inode's lock until then.
 type reply struct {
-	thread     uint32
-	size       uint64
-	answered   bool
-	answeredAt time.Time
+	thread   uint32
+	size     uint64
+	answered bool
 	// overtaken says that the kernel may be left with another size, and undercut that this may be a smaller one.
 	overtaken, undercut bool
 	// isWrite marks one that can only raise the size, and that more parts of its call may follow.
@@ -88,7 +88,9 @@ func (f *File) landIfLeft() {
 	}
 }
 
-// awaitLanding gives up after the patience, and takes the reply to have landed.
+var errUnlanded = fmt.Errorf("a change of the file has yet to return, and will set its size: %w", syscall.EIO)
+
+// awaitLanding fails after the patience. Only a write's reply, which cannot lower the size, is then taken to have landed.
 func (f *File) awaitLanding(ctx context.Context, r *reply, patience time.Duration) error {
 	k := f.table.kernel
 	if err := f.await(ctx, func() bool { return r.answered || f.unlanded != r }); err != nil {
@@ -99,15 +101,17 @@ func (f *File) awaitLanding(ctx context.Context, r *reply, patience time.Duratio
 		f.landIfLeft()
 		switch {
 		case f.unlanded != r:
-		case over || time.Since(began) > patience:
+		case r.isWrite && (over || time.Since(began) > patience):
 			f.land()
+		case time.Since(began) > patience:
+			return errUnlanded
 		case ctx.Err() != nil:
 			return paddock.ErrUnavailable
 		case looks == 0:
 			f.spawn(func() { k.Lock(f.inode, f.Locked) }, func() { over = true })
 			fallthrough
 		default:
-			f.awaitFor(ctx, 2*grace, func() bool { return over || f.unlanded != r })
+			f.awaitFor(ctx, 2*grace, func() bool { return over && r.isWrite || f.unlanded != r })
 		}
 	}
 	return nil
@@ -238,7 +242,7 @@ func (f *File) Change(ctx context.Context, c Change, apply func() (size uint64, 
 		if c.Reaches != nil {
 			size, r.overtaken = max(f.least, *c.Reaches), f.most > max(f.least, *c.Reaches)
 		}
-		r.size, r.answered, r.answeredAt = size, true, time.Now()
+		r.size, r.answered = size, true
 		if c.Resizes {
 			f.former = nil
 		}

@@ -32,11 +32,13 @@ func (f *File) outlastReply(ctx context.Context, r *reply, thread uint32, known 
 		f.land()
 		return nil
 	}
-	deadline := r.answeredAt.Add(landingPatience)
+	deadline := time.Now().Add(landingPatience)
 	f.awaitFor(ctx, time.Until(deadline), func() bool { return f.unlanded != r || !r.watched })
 	switch {
-	case f.unlanded != r || !time.Now().Before(deadline):
+	case f.unlanded != r:
 		return nil
+	case !time.Now().Before(deadline):
+		return errUnlanded
 	case ctx.Err() != nil:
 		return paddock.ErrUnavailable
 	}
