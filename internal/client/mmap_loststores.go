@@ -17,7 +17,8 @@ import (
 var errLostStores = fmt.Errorf("a node may have lost its stores to a map of the file: %w", syscall.EIO)
 
 // AdmitPages must come before ReadPages, under the same delegation. It tells the servers of the first pages that a map could store to.
-func (h *Handle) AdmitPages(ctx context.Context, mayBeForMap func() bool) (err error) {
+// MayBeStoredTo is asked only if the file is open O_RDWR here, and no node is known to have mapped it for storing.
+func (h *Handle) AdmitPages(ctx context.Context, mayBeForMap, mayBeStoredTo func() bool) (err error) {
 	f, c := h.file, h.file.client
 	f.mu.Lock()
 	attr, d := f.attr, f.draft
@@ -26,12 +27,12 @@ func (h *Handle) AdmitPages(ctx context.Context, mayBeForMap func() bool) (err e
 	for _, l := range c.lockers.inTurn(f.inode) {
 		l.notePages()
 	}
-	if !shows && attr.Mapped && mayBeForMap() {
+	if !shows && (attr.Mapped || storable) && mayBeForMap() {
 		f.mu.Lock()
 		f.showsStores = true
 		f.mu.Unlock()
 	}
-	if err := f.refuseIfTorn(ctx, attr.Torn); err != nil || !news || c.Delegation(f.inode) != api.Exclusive || !attr.Mapped && !(storable && mayBeForMap()) {
+	if err := f.refuseIfTorn(ctx, attr.Torn); err != nil || !news || c.Delegation(f.inode) != api.Exclusive || !attr.Mapped && !(storable && mayBeForMap() && mayBeStoredTo()) {
 		return err
 	}
 	end, _ := f.beginWrite(ctx) // a map of a running program may still be read
@@ -102,12 +103,18 @@ func (l *loss) sparesTurn(pagedAt *uint64) bool {
 	return l.err == errLostStores && (l.handedOver || pagedAt != nil && l.number > *pagedAt)
 }
 
-var errLostRead = fmt.Errorf("the pages of a map were dropped during a direct read into them: %w", syscall.EIO)
+var errLostPage = fmt.Errorf("a page of a map was dropped during a direct read into it, or may have been cleared by a write: %w", syscall.EIO)
 
-// LoseRead fails the next sync of each handle that is open.
-func (c *Client) LoseRead(inode paddock.Inode) {
-	if attr, open := c.OpenAttr(inode); open {
-		c.losses.add(&attr, inode, &loss{err: errLostRead, version: attr.Version})
+// LosePage fails the next sync of each handle that is open, if a map of the file could be stored to.
+func (c *Client) LosePage(inode paddock.Inode) {
+	f := c.files.find(inode)
+	if f == nil {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if attr := f.attr; f.isStorable() {
+		c.losses.add(&attr, inode, &loss{err: errLostPage, version: attr.Version})
 	}
 }
 

@@ -18,7 +18,7 @@ var sharedLock, soleLock = schema.Lock{Owner: 1}, schema.Lock{Owner: 1, Exclusiv
 // fault does what a mount does before it loads a page, and keeps the delegation.
 func (b bench) fault(h *client.Handle, forMap bool) error {
 	b.Must(b.client.Acquire(b.Context(), h.Inode(), delegation.Exclusive))
-	return h.AdmitPages(b.Context(), func() bool { return forMap })
+	return h.AdmitPages(b.Context(), func() bool { return forMap }, func() bool { return true })
 }
 
 func (b bench) expectLostStores(what string, err error) {
@@ -217,7 +217,7 @@ func TestAReadOnlyMapHearsOfLostStores(t *testing.T) {
 		here.Must(here.Mounts[1].WriteFile("f", []byte("old")))
 		ours, theirs := here.create("f", os.O_RDONLY), there.create("f", os.O_RDWR)
 		look := func() {
-			here.Must(errors.Join(here.client.Acquire(ctx, ours.Inode(), delegation.Shared), ours.AdmitPages(ctx, func() bool { return true })))
+			here.Must(errors.Join(here.client.Acquire(ctx, ours.Inode(), delegation.Shared), ours.AdmitPages(ctx, func() bool { return true }, func() bool { return true })))
 			here.client.Return(ours.Inode())
 		}
 		here.Must(there.fault(theirs, true))

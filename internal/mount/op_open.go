@@ -29,8 +29,9 @@ type openFile struct {
 
 	openedAt  time.Time
 	opener    proc.Thread
-	noted     bool        // by noteOpeners
-	passedOn  atomic.Bool // another process has loaded pages through it
+	noted     bool         // by noteOpeners
+	passedOn  atomic.Bool  // another process has loaded pages through it
+	searches  atomic.Int32 // see page_storers.go
 	lockCalls lockCalls
 	retired   atomic.Bool   // see generations.go
 	caughtUp  atomic.Uint64 // the file's version as of its open, or of catchUpWith
@@ -122,13 +123,13 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 		fs.release(f)
 		return err
 	}
-	if keepPages {
-		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
-	}
 	if f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, f, flags) {
 		handle.WritesThroughPages()
 	} else {
 		out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true
+	}
+	if keepPages && !(fs.mapsDirectFiles && f.stores && !f.direct && !handle.LastAttr().Mapped) { // see mayBeStoredTo
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	if !f.direct && mode != syscall.O_RDONLY {
 		f.record.ExpectCopies(vfs.Quirks{ClearsGaps: !fs.sparesGaps.Load(), ShowsUnfilled: !fs.hidesUnfilled.Load()})

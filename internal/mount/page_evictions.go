@@ -52,31 +52,6 @@ func (d *directReader) holdsUnlessStuck(look func() bool) bool {
 	}
 }
 
-// noteLoader is for a thread that loads pages of a file which some node maps for storing.
-func (f *openFile) noteLoader(thread proc.Thread) {
-	if f.stores && thread != f.opener && !f.passedOn.Load() && thread.Leader() != f.opener.Leader() {
-		f.passedOn.Store(true)
-	}
-}
-
-// storers returns the processes whose maps of the file, or whose descendants' maps, can be stored to. Such a map needs an O_RDWR descriptor.
-// If one has outlasted its opener or has been passed on, any known mapper may have it.
-func (fs *filesystem) storers(inode paddock.Inode) (processes []proc.Thread) {
-	strayed := false
-	for _, f := range fs.files.all() {
-		if f.stores && f.Inode() == inode {
-			opener := f.opener.Leader()
-			processes, strayed = append(processes, opener), strayed || opener == 0 || f.passedOn.Load()
-		}
-	}
-	if strayed {
-		for process := range fs.mappers.Range {
-			processes = append(processes, process.(proc.Thread))
-		}
-	}
-	return processes
-}
-
 // anyDirectReader reports whether the test holds for one that may store to the file.
 func (k *evicter) anyDirectReader(inode paddock.Inode, test func(proc.Thread, proc.Sources, *directReader) bool) bool {
 	seen := map[proc.Thread]bool{0: true}

@@ -19,7 +19,7 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 	defer fs.follow(f.record)
 	mayBeForMap := func() bool { return !f.record.IsReadBy(uint32(r.thread())) || r.thread().IsFaulting() }
 	read := func() (int, error) {
-		if err := f.AdmitPages(r.ctx, mayBeForMap); err != nil {
+		if err := f.AdmitPages(r.ctx, mayBeForMap, func() bool { return fs.mayBeStoredTo(f) }); err != nil {
 			return 0, err
 		}
 		if attr := f.LastAttr(); attr.Mapped && mayBeForMap() {

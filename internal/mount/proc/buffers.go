@@ -109,8 +109,12 @@ type sharedMap struct {
 	from, to, offset uint64
 }
 
-func (t Thread) sharedMaps() (maps []sharedMap) {
-	for line := range strings.Lines(string(t.unlessDeadlocked(func() []byte { return t.read("maps") }))) {
+func (t Thread) sharedMaps() []sharedMap {
+	return parseSharedMaps(t.unlessDeadlocked(func() []byte { return t.read("maps") }))
+}
+
+func parseSharedMaps(text []byte) (maps []sharedMap) {
+	for line := range strings.Lines(string(text)) {
 		if !strings.Contains(line, "s ") {
 			continue
 		}

@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strconv"
@@ -118,6 +119,21 @@ type Maps struct {
 func MapsOf(process Thread, file File) (Maps, bool) {
 	ranges := slices.DeleteFunc(process.sharedMaps(), func(m sharedMap) bool { return m.File != file })
 	return Maps{process, ranges}, len(ranges) > 0
+}
+
+// HasStorableMap reports whether any process has a shared map of the file that was made through a descriptor open for writing.
+// It waits for each that is in mmap(2), as reading its command line does on every kernel.
+func HasStorableMap(file File) bool {
+	return slices.ContainsFunc(Leaders(), func(process Thread) bool {
+		process.read("cmdline")
+		return slices.ContainsFunc(parseSharedMaps(process.read("maps")), func(m sharedMap) bool {
+			if m.File != file {
+				return false
+			}
+			link, err := os.Lstat(fmt.Sprintf("/proc/%d/map_files/%x-%x", process, m.from, m.to))
+			return err != nil || link.Mode()&unix.S_IWUSR != 0
+		})
+	})
 }
 
 // PageOut unmaps the pages that no other process has mapped, as a shortage of memory would.

@@ -59,6 +59,27 @@ func (f *File) outlastClearing(ctx context.Context) {
 	f.outlastCopier(ctx, f.mayClear)
 }
 
+// doubtIfCleared is for a load that is answered all the same. The write may clear or remove its pages, with any store to them, and need not
+// ever ask: its buffer may be bad. So they are never published, and are recalled. Those of a load that a drop has let through go at once.
+func (f *File) doubtIfCleared(l *load) {
+	gap := span{max(l.from, f.copierFinds/pageBytes), l.to}
+	if l.through || f.held != delegation.Exclusive || !f.copiedTo || !f.mayClear() || gap.from >= gap.to {
+		return
+	}
+	f.markStale(f.pagesIn(gap))
+	f.table.client.LosePage(f.inode)
+	f.recall()
+}
+
+func (f *File) markStale(indices []uint64) {
+	for _, index := range indices {
+		if p, ok := f.pages[index]; ok {
+			p.stale = true
+			f.pages[index] = p
+		}
+	}
+}
+
 // outlastCopier waits for the inode's lock while a write is suspected of holding it, until ctx ends.
 func (f *File) outlastCopier(ctx context.Context, suspected func() bool) {
 	over := func() bool { return !f.probing || !suspected() }
@@ -118,12 +139,7 @@ func (f *File) dropForCopy(ctx context.Context, w Write) bool {
 	if (loaded || f.pages[last].load > since || slices.ContainsFunc(f.parked, awaited)) && f.drop(ctx, w.pages()) == nil {
 		return true
 	}
-	for _, index := range f.withoutCopy(w) {
-		if p, ok := f.pages[index]; ok {
-			p.stale = true
-			f.pages[index] = p
-		}
-	}
+	f.markStale(f.withoutCopy(w))
 	return false
 }
 

@@ -37,7 +37,7 @@ func (s span) has(index uint64) bool { return s.from <= index && index < s.to }
 type page struct {
 	load, writeBack uint64 // values of File.serial
 	sum             uint64 // of what the client has for it, or 0 until that has been read
-	stale           bool   // it may lack a write, which its write-back would undo
+	stale           bool   // it may lack a write or have been cleared, so its write-back would undo bytes
 }
 
 // A load is a read into pages, which the kernel keeps locked and empty until it is answered.
@@ -71,6 +71,7 @@ func (f *File) Load(ctx context.Context, thread uint32, offset uint64, into []by
 	serve := func() (err error) {
 		unpark()
 		f.admit(l)
+		f.doubtIfCleared(l)
 		f.unlocked(func() { n, err = read() })
 		f.loaded(l, into[:n])
 		if err == nil {

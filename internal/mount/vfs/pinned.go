@@ -52,7 +52,7 @@ func (f *File) noteGone(indices []uint64) {
 		delete(f.pinned, index)
 	}
 	if reclaimed := f.evicting && (f.readers == 1 || !f.table.kernel.MapsDropPages()); len(f.pinned) < before && !reclaimed {
-		f.table.client.LoseRead(f.inode)
+		f.table.client.LosePage(f.inode)
 	}
 }
 

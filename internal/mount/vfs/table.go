@@ -105,8 +105,8 @@ type Client interface {
 	IsCopying(paddock.Inode) bool
 	Publish(context.Context, paddock.Inode)
 	Between(inode paddock.Inode, thread uint32)
-	// LoseRead fails the next sync, since a direct read into a map may not have reached the file.
-	LoseRead(paddock.Inode)
+	// LosePage fails the next sync, since what a read or a store has put in a map may not reach the file.
+	LosePage(paddock.Inode)
 	Patience() time.Duration
 }
 

@@ -387,4 +387,4 @@ func (w *world) Evict(_ paddock.Inode, pages []uint64) vfs.Eviction {
 	})
 }
 
-func (w *world) LoseRead(paddock.Inode) { w.say("fail the next sync") }
+func (w *world) LosePage(paddock.Inode) { w.say("fail the next sync") }
