@@ -27,8 +27,10 @@ func newEvicter(fs *filesystem) *evicter {
 	return &evicter{kernel{fs}, readers}
 }
 
-// A directReader is a process that may have a shared map, and has been seen with an O_DIRECT descriptor or an io_uring.
+// A directReader is a process that may have a shared map.
 type directReader struct {
+	proc.Reader
+	able    atomic.Bool  // it has been seen with an O_DIRECT descriptor, or to read asynchronously
 	overdue atomic.Int32 // looks at its maps
 }
 
@@ -52,22 +54,24 @@ func (d *directReader) holdsUnlessStuck(look func() bool) bool {
 	}
 }
 
-// anyDirectReader reports whether the test holds for one that may store to the file.
-func (k *evicter) anyDirectReader(inode paddock.Inode, test func(proc.Thread, proc.Sources, *directReader) bool) bool {
+// anyDirectReader reports whether the test holds for one that may store to the file, and is able to read directly.
+func (k *evicter) anyDirectReader(inode paddock.Inode, test func(*directReader, proc.Sources) bool) bool {
 	seen := map[proc.Thread]bool{0: true}
 	for pending := k.storers(inode); len(pending) > 0; pending = pending[1:] {
 		process := pending[0]
 		if seen[process] {
 			continue
 		}
-		seen[process], pending = true, append(pending, process.Children()...)
-		sources, executes := process.SourcesUnlessExecuting(k.number)
 		reader, known := k.readers.Get(process)
-		if !known && (sources.Direct || sources.Ring || sources.Submitting) {
-			reader = new(directReader)
+		if !known {
+			reader = &directReader{Reader: proc.Reader{Process: process, Device: k.number}}
 			k.readers.Add(process, reader)
 		}
-		if reader != nil && !executes && test(process, sources, reader) {
+		sources := reader.Look()
+		if seen[process], pending = true, append(pending, sources.Children...); sources.Any() {
+			reader.able.Store(true)
+		}
+		if reader.able.Load() && test(reader, sources) {
 			return true
 		}
 	}
@@ -75,10 +79,10 @@ func (k *evicter) anyDirectReader(inode paddock.Inode, test func(proc.Thread, pr
 }
 
 func (k *evicter) MayBeReadInto(inode paddock.Inode, landed func() bool) bool {
-	return k.anyDirectReader(inode, func(process proc.Thread, sources proc.Sources, reader *directReader) bool {
+	return k.anyDirectReader(inode, func(reader *directReader, sources proc.Sources) bool {
 		mapped := func(test func(proc.Maps) bool) bool {
 			return reader.holdsUnlessStuck(func() bool {
-				maps, has := proc.MapsOf(process, proc.File{Device: k.number, Inode: uint64(inode)})
+				maps, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)})
 				return has && test(maps)
 			})
 		}
@@ -89,8 +93,8 @@ func (k *evicter) MayBeReadInto(inode paddock.Inode, landed func() bool) bool {
 func (k *evicter) MapsDropPages() bool { return k.mapsDirectFiles }
 
 func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
-	k.anyDirectReader(inode, func(process proc.Thread, _ proc.Sources, _ *directReader) bool {
-		if maps, has := proc.MapsOf(process, proc.File{Device: k.number, Inode: uint64(inode)}); has {
+	k.anyDirectReader(inode, func(reader *directReader, _ proc.Sources) bool {
+		if maps, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)}); has {
 			e.Needed = true
 			maps.PageOut()
 		}

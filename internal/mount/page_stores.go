@@ -59,7 +59,7 @@ func (fs *filesystem) mayLoseRead(r *request, syncs bool) bool {
 		if _, has := proc.MapsOf(process, proc.File{Device: fs.number, Inode: uint64(r.inode)}); !has {
 			continue
 		}
-		if alone := process == r.thread() && process.IsOnlyThread(); process.HasRings() || !alone && (syncs || process.Sources(fs.number).Direct) {
+		if alone := process == r.thread() && process.IsOnlyThread(); process.HasRings() || !alone && (syncs || (&proc.Reader{Process: process, Device: fs.number}).Look().Any()) {
 			return true
 		}
 	}
