@@ -7,6 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/net/credential"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
@@ -33,6 +34,7 @@ device, which must be blank the first time. To add a server, issue it a credenti
 					return err
 				}
 				defer disk.Close()
+				s.network.Completion = &credential.RunRegister{}
 				return block.Run(ctx, block.Config{
 					Name: self.Name, Addr: self.Addr, Domain: cmp.Or(domain, self.Domain), Filesystem: s.config.Filesystem,
 					Meta: s.config.MetaAddrs(), Network: network, Disk: disk,

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -67,29 +66,28 @@ func readRevocation(path string) (noted credential.Revocation, _ error) {
 	return noted, nil
 }
 
-// spreadNotedRevocations is for servers that were started on old copies, on new machines, and so cannot know that they have forgotten any.
-// It waits for one, which tells the rest. A failure is left to the next command.
-func (c *console) spreadNotedRevocations(ctx context.Context) {
-	if notes, _ := pathsOf(c.config.RevocationPath); len(notes) == 0 {
-		return
+// notedRevocationPaths returns none if there is no directory of credentials.
+func notedRevocationPaths(config *cluster.Config) ([]string, error) {
+	paths, err := pathsOf(config.RevocationPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, serverComparePeriod)
-	defer cancel()
-	outcomes := make(chan error, len(c.config.Meta))
-	for _, addr := range c.config.MetaAddrs() {
-		go func() { outcomes <- c.passOnNotedRevocations(ctx, addr) }()
-	}
-	for range c.config.Meta {
-		if <-outcomes == nil {
-			return
-		}
-	}
+	return paths, err
+}
+
+func revokedName(path string) string {
+	return strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
+}
+
+func verifiedRevocation(network *credential.Network, path string) (credential.Revocation, error) {
+	noted, err := readRevocation(path)
+	return noted, cmp.Or(err, network.Verify(noted))
 }
 
 // learnNotedRevocations takes them one at a time, so that a bad note hides no other.
 func (s *server) learnNotedRevocations() {
-	paths, err := pathsOf(s.config.RevocationPath)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	paths, err := notedRevocationPaths(s.config)
+	if err != nil {
 		s.log.Warn("could not look for notes of revocations", "err", err)
 	}
 	for _, path := range paths {
@@ -99,10 +97,9 @@ func (s *server) learnNotedRevocations() {
 
 // learnNotedRevocation fails closed. A damaged note may have revoked any credential that its name has had until now.
 func (s *server) learnNotedRevocation(path string) {
-	name := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
-	noted, err := readRevocation(path)
-	if err = cmp.Or(err, s.network.Verify(noted)); err != nil {
-		s.network.Bar(name, time.Now())
+	noted, err := verifiedRevocation(s.network, path)
+	if err != nil {
+		s.network.Bar(revokedName(path), time.Now())
 		s.log.Error("the note of a revocation is damaged, so this server refuses the name; remove the note, and revoke it again", "file", path, "err", err)
 		return
 	}

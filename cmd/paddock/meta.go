@@ -49,6 +49,8 @@ func newMetaCommand() *cobra.Command {
 					Peers:       slices.DeleteFunc(peers.read(), func(addr string) bool { return addr == self.Addr }),
 					TooFewHosts: len(byDomain(s.config.Block)) < s.config.Copies, DomainOf: metaDomainIn(s.config),
 				}
+				config.HighWater.Unwritable = !s.keepsNotes
+				config.Opened = func(opened *store.Store) { s.network.Completion = storeRegister{opened} }
 				for _, founder := range s.config.Meta {
 					config.Founders = append(config.Founders, store.Member{Name: founder.Name, Addr: founder.Addr})
 				}

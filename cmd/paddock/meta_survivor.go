@@ -22,6 +22,9 @@ const survivorTimeout = 15 * time.Second
 // openBlockServers follows a salvage. If only one metadata server runs, block servers that have restarted are waiting for a second.
 // The salvage stands whatever happens here, so a failure is only told.
 func (c *console) openBlockServers(ctx context.Context) {
+	if c.spreadNotedRevocations(ctx) { // the salvage may have taken an old disk
+		warnOfIncompleteRevocations()
+	}
 	views := c.memberViews(ctx)
 	if len(views) != 1 {
 		return
@@ -66,8 +69,8 @@ func (c *console) nameSurvivor(ctx context.Context, name, addr string) error {
 
 // passOnNotedRevocations sees that a server which may have been down at a revocation knows of all that the authority has noted.
 func (c *console) passOnNotedRevocations(ctx context.Context, addr string) error {
-	paths, err := pathsOf(c.config.RevocationPath)
-	if err != nil {
+	paths, err := notedRevocationPaths(c.config)
+	if err != nil || len(paths) == 0 {
 		return err
 	}
 	var damage error

@@ -172,7 +172,7 @@ func (m *mounter) awaitServers(ctx context.Context) error {
 	defer pool.Close()
 	_, err := reach(ctx, m.config, pool)
 	if err != nil && !refusal(err) && m.wait == 0 {
-		m.log.Info("waiting for the metadata servers", "addrs", m.config.MetaAddrs())
+		m.log.Info("waiting for the metadata servers", "addrs", m.config.MetaAddrs(), "why", err)
 	}
 	for err != nil && !refusal(err) {
 		if !wait.For(ctx, 200*time.Millisecond) {

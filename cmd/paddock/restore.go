@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -14,7 +13,6 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/meta/backup"
 	"github.com/paddockfs/paddock/internal/store/host"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -43,7 +41,8 @@ func newRestoreCommand() *cobra.Command {
 from those that they have, and gives up all that came later. Stop every node, put the disks back, start
 the servers, and run it. It needs a majority of each partition's servers; the others are refilled when
 they start. A mount that was left running refuses every call until it is mounted again.
-It first reads every file. If the copies lack anything, it names them and changes nothing.`,
+It first reads every file. If the copies lack anything, it names them and changes nothing.
+Run it where the authority is. Elsewhere the servers admit no mount until some command has been run there.`,
 		Example: "  paddock restore --dir /etc/paddock",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -76,7 +75,7 @@ It first reads every file. If the copies lack anything, it names them and change
 	output.addFlags(command)
 	command.Flags().StringVar((*string)(&options.to), "to", "", "if the servers were stopped during a backup, whether to go back to its beginning or keep all that they have: `backup|latest`")
 	command.Flags().BoolVar(&options.acceptLoss, "accept-loss", false, "go back to a backup although the running block servers lack some of its data")
-	command.Flags().BoolVar(&options.forgetRevocations, "forget-revocations", false, "on new machines, go ahead without the authority's notes of what was revoked after the backup")
+	command.Flags().BoolVar(&options.forgetRevocations, "forget-revocations", false, "admit mounts without the authority's notes of what was revoked after the backup")
 	command.Flags().StringToStringVar(&options.blocks, "block", nil, "where a block server that is not in cluster.json has moved to: `NAME=HOST:PORT`")
 	return command
 }
@@ -97,26 +96,26 @@ func (c *console) restore(ctx context.Context, options restoreOptions, extend fu
 			fmt.Fprintf(os.Stderr, "Checked %s of the files.\n", humanize.IBytes(bytes))
 		}
 	}
-	remind := func(ctx context.Context, addr string, onNewMachines bool) error {
-		return c.remindOfRevocations(ctx, addr, onNewMachines && !options.forgetRevocations)
+	remind := func(ctx context.Context, addr string) { c.passOnNotedRevocations(ctx, addr) } // readmitMounts repeats it, and reports a failure
+	restored, err := host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: options.to, CheckData: data.Check, Prepare: remind})
+	if err == nil {
+		c.readmitMounts(ctx, restored.Addrs, options.forgetRevocations)
 	}
-	return host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: options.to, CheckData: data.Check, Prepare: remind})
+	return restored, err
 }
 
-// remindOfRevocations is for servers on new machines, which know only of those from before the backup.
-// Only the authority's machine is sure to have a note of each.
-func (c *console) remindOfRevocations(ctx context.Context, addr string, isNeeded bool) (err error) {
-	if notes, _ := pathsOf(c.config.RevocationPath); len(notes) > 0 {
-		err = c.passOnNotedRevocations(ctx, addr)
+// readmitMounts tries every server, since they may be stopped before they have compared their lists. The restore stands whatever happens here.
+func (c *console) readmitMounts(ctx context.Context, addrs []string, forgetRevocations bool) {
+	isAnyComplete := false
+	for _, addr := range addrs {
+		state, err := c.completeRevocations(ctx, addr, forgetRevocations)
+		if isAnyComplete = isAnyComplete || state.Complete; err != nil {
+			fmt.Fprintf(os.Stderr, "The server at %s could not be told of every revocation: %v\n", addr, err)
+		}
 	}
-	if _, absent := os.Stat(c.config.CredentialPath(cluster.AuthorityName)); isNeeded && cmp.Or(err, absent) != nil {
-		return fmt.Errorf(`the servers are on new machines, and would accept credentials that were revoked after the backup; `+
-			`run this where the authority and its notes are, or give "--forget-revocations": %w`, cmp.Or(err, absent))
+	if !isAnyComplete {
+		warnOfIncompleteRevocations()
 	}
-	if err != nil {
-		fmt.Fprintf(os.Stderr, "The server at %s may not know of every revocation, so repeat those since the backup: %v\n", addr, err)
-	}
-	return nil
 }
 
 // refuseIfInUse keeps a restore that was aimed at the wrong filesystem from ending its mounts.

@@ -67,37 +67,6 @@ func TestOfManyNightsCopiesTheLastIsRestoredOnceItIsWhole(t *testing.T) {
 	wantFile(t, frame, "thursday")
 }
 
-func TestARestoreOnNewMachinesNeedsTheAuthoritysNotes(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, "--mounts", "0", "--meta", "1", "--block", "2")
-	c.Must("backup", "begin")
-	c.Must("down")
-	must(t, os.RemoveAll(filepath.Join(c.Dir(), "joined")))
-	must(t, os.Remove(c.CredentialPath(cluster.AuthorityName)))
-	if refused := c.Run("restore", "--to", "backup"); refused.Code == 0 || !strings.Contains(refused.Stderr, "where the authority") {
-		t.Fatalf("the restore gave %+v", refused)
-	}
-	c.Must("restore", "--to", "backup", "--forget-revocations")
-}
-
-func TestServersThatHaveStartedOnNewMachinesStillNeedTheAuthoritysNotes(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, "--mounts", "0", "--meta", "1", "--block", "2")
-	must(t, os.Remove(c.CredentialPath(cluster.AuthorityName)))
-	c.Must("restore")
-	c.Kill("meta1")
-	must(t, os.RemoveAll(filepath.Join(c.Dir(), "joined")))
-	c.Restart("meta1")
-	clustertest.Eventually(t, "it has a note", func() bool { return c.HighWater("meta1").Mark != 0 })
-	c.Kill("meta1")
-	c.Restart("meta1")
-	if refused := c.Run("restore"); refused.Code == 0 || !strings.Contains(refused.Stderr, "where the authority") {
-		t.Fatalf("the restore gave %+v", refused)
-	}
-	c.Must("restore", "--forget-revocations")
-	c.Must("restore")
-}
-
 func TestCopiesOfCrashedServersOnNewMachinesNeitherServeNorGoBackUnasked(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--mounts", "1", "--meta", "1", "--block", "2")

@@ -33,6 +33,8 @@ type server struct {
 	addr, listenAddr, data string
 	// revocationsApart is where a metadata server keeps its second copy of the revocations.
 	revocationsApart string
+	// keepsNotes says that it could write there as it started.
+	keepsNotes bool
 }
 
 func (s *server) addFlags(command *cobra.Command, dataHelp string) {
@@ -156,6 +158,7 @@ func (b *boundNetwork) Accept() (net.Conn, error) {
 // prepare adds what every server does with its calls.
 func (s *server) prepare(calls *wire.Server) {
 	s.network.Serve(calls)
+	calls.Admit = s.admit
 	traffic.Serve(calls)
 	api.GetBuild.Handle(calls, func(context.Context, *wire.Empty) (*api.BuildReply, error) {
 		return &api.BuildReply{Build: paddock.Build()}, nil

@@ -4,8 +4,12 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/net/credential"
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store"
 )
 
 // Revocations are kept so that they outlast a restart of every server. One server's copy may be missing or damaged,
@@ -24,7 +28,7 @@ func (s *server) loadRevocations(role string) {
 			}
 		}
 	}
-	s.saveRevocationsApart(s.network.Revocations())
+	s.keepsNotes = s.saveRevocationsApart(s.network.Revocations())
 }
 
 func (s *server) saveRevocations(known *credential.Revocations) error {
@@ -35,14 +39,17 @@ func (s *server) saveRevocations(known *credential.Revocations) error {
 	return writeRevocations(s.revocationsPath(), known)
 }
 
-func (s *server) saveRevocationsApart(known *credential.Revocations) {
-	if s.revocationsApart == "" || len(known.List) == 0 {
-		return
+// saveRevocationsApart reports whether it could.
+func (s *server) saveRevocationsApart(known *credential.Revocations) bool {
+	if s.revocationsApart == "" {
+		return false
 	}
-	os.Mkdir(filepath.Dir(s.revocationsApart), 0o755) // the write reports a failure
-	if err := writeRevocations(s.revocationsApart, known); err != nil {
-		s.log.Warn("could not keep the revocations outside this server's data, so a restore may forget them", "err", err)
+	s.config.MakeNotesDir()
+	err := writeRevocations(s.revocationsApart, known)
+	if err != nil && len(known.List) > 0 {
+		s.log.Warn("could not keep the revocations outside this server's data, so an older copy of that may forget them", "err", err)
 	}
+	return err == nil
 }
 
 func writeRevocations(path string, known *credential.Revocations) error {
@@ -52,3 +59,23 @@ func writeRevocations(path string, known *credential.Revocations) error {
 	}
 	return cluster.WriteFile(path, text, 0o600)
 }
+
+// admit keeps mounts out while the revocations are incomplete. An administrator's credential can mount too, and begins by joining.
+func (s *server) admit(peer wire.Peer, method uint16) error {
+	if peer.Role == paddock.RoleMount || peer.Role == paddock.RoleAdmin && method == api.Join.ID {
+		return s.network.CheckComplete()
+	}
+	return nil
+}
+
+// A storeRegister takes a metadata server's revocations for complete unless its notes have a gap.
+type storeRegister struct{ *store.Store }
+
+// Completeness implements credential.Register.
+func (r storeRegister) Completeness() credential.Completeness {
+	gap := r.Gap()
+	return credential.Completeness{Known: gap.Judged, Complete: gap.Judged && !gap.Open, Incarnation: gap.Incarnation}
+}
+
+// Complete implements credential.Register.
+func (r storeRegister) Complete(incarnation uint64) { r.CloseGap(incarnation) }

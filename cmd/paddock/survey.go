@@ -63,6 +63,8 @@ type status struct {
 	AwaitsRepair bool `json:"awaits_repair,omitempty"`
 	// GrowthHeldUp says why partitions are not given the further replicas that they are due.
 	GrowthHeldUp string `json:"growth_held_up,omitempty"`
+	// AwaitsAuthority says that the servers admit no mount, since they may have forgotten a revocation. Only "paddock status" asks.
+	AwaitsAuthority bool `json:"awaits_authority,omitempty"`
 	// Trash is nil unless "paddock status" asks.
 	Trash *trashStatus `json:"trash,omitempty"`
 	// Problems each say what is wrong, and what to do.

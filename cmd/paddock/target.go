@@ -164,10 +164,13 @@ func reach(ctx context.Context, config *cluster.Config, pool *wire.Pool) (*route
 		case view := <-views:
 			return view, nil
 		case err := <-failures:
-			if worst == nil || refusal(err) {
+			if worst == nil || refusal(err) || errors.Is(err, credential.ErrIncomplete) {
 				worst = err
 			}
 		}
+	}
+	if errors.Is(worst, credential.ErrIncomplete) {
+		return nil, worst
 	}
 	if refusal(worst) {
 		return nil, fmt.Errorf("%w; check that %s and the credential are the ones for these servers", worst, config.Path)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/mount"
+	"github.com/paddockfs/paddock/internal/net/credential"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -224,7 +225,7 @@ func (u *up) awaitService(ctx context.Context, started []cluster.Node, isNew boo
 		}
 		status := console.survey(ctx)
 		if status.serves(started, isNew) {
-			return nil
+			return u.admitMounts(ctx, console)
 		}
 		if !isNew && status.awaitsOrder() {
 			return errors.New(status.Problems[0])
@@ -233,6 +234,18 @@ func (u *up) awaitService(ctx context.Context, started []cluster.Node, isNew boo
 			return fmt.Errorf("%w: %s", context.Cause(ctx), status.Problems[0])
 		}
 	}
+}
+
+// admitMounts matters only to servers that were restored, or have lost their notes.
+func (u *up) admitMounts(ctx context.Context, c *console) error {
+	if !c.spreadNotedRevocations(ctx) {
+		return nil
+	}
+	if u.mounts > 0 {
+		return errors.New(credential.Incomplete)
+	}
+	warnOfIncompleteRevocations()
+	return nil
 }
 
 func (s *status) serves(started []cluster.Node, isNew bool) bool {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"syscall"
 )
 
@@ -13,7 +12,9 @@ import (
 type HighWater struct {
 	Founding, Incarnation, Mark uint64
 	Backup                      uint64
-	Removed, Unbroken, Late     bool
+	Removed, Unbroken           bool
+	// Unwritable is for the server to set, and is not stored.
+	Unwritable bool
 }
 
 // HighWaterPath is outside the server's data, because the note must outlast that disk's being put back, or failing to mount.
@@ -24,7 +25,7 @@ func (c *Config) HighWater(name string) HighWater {
 	text, err := os.ReadFile(c.HighWaterPath(name))
 	var filesystem string
 	var note HighWater
-	fields, _ := fmt.Sscan(string(text), &filesystem, &note.Founding, &note.Incarnation, &note.Mark, &note.Backup, &note.Removed, &note.Unbroken, &note.Late)
+	fields, _ := fmt.Sscan(string(text), &filesystem, &note.Founding, &note.Incarnation, &note.Mark, &note.Backup, &note.Removed, &note.Unbroken)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) || filesystem != "" && filesystem != c.Filesystem:
 		return HighWater{}
@@ -37,14 +38,19 @@ func (c *Config) HighWater(name string) HighWater {
 // NoteHighWater replaces the named server's note, and syncs it.
 func (c *Config) NoteHighWater(name string, note HighWater) error {
 	path := c.HighWaterPath(name)
-	text := fmt.Appendf(nil, "%s\n%d %d %d\n%d %t %t %t\n", c.Filesystem, note.Founding, note.Incarnation, note.Mark, note.Backup, note.Removed, note.Unbroken, note.Late)
+	text := fmt.Appendf(nil, "%s\n%d %d %d\n%d %t %t\n", c.Filesystem, note.Founding, note.Incarnation, note.Mark, note.Backup, note.Removed, note.Unbroken)
 	if overwrite(path, text) {
 		return nil
 	}
-	if err := os.Mkdir(filepath.Dir(path), 0o755); err == nil {
+	c.MakeNotesDir()
+	return WriteFile(path, text, 0o644)
+}
+
+// MakeNotesDir makes the directory of the metadata servers' notes if it can. The write of a note reports a failure.
+func (c *Config) MakeNotesDir() {
+	if os.Mkdir(c.path("joined"), 0o755) == nil {
 		syncDir(c.Dir())
 	}
-	return WriteFile(path, text, 0o644)
 }
 
 // overwrite reports whether it has replaced a file of the same length. A note fits in a sector, so no power cut tears that.

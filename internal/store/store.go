@@ -103,6 +103,12 @@ func (s *Store) Origin() witness.Founding { return s.host.Origin() }
 // RollbackPast returns this server's boot if it has lost its mark among those, or else zero.
 func (s *Store) RollbackPast(marks witness.Recorded) uint64 { return s.host.RollbackPast(marks) }
 
+// Gap says whether this server may have missed what others keep beside their notes.
+func (s *Store) Gap() host.Gap { return s.host.Gap() }
+
+// CloseGap records that the server has been given all of that.
+func (s *Store) CloseGap(incarnation uint64) { s.host.CloseGap(incarnation) }
+
 // Router returns a router that this server keeps up to date.
 func (s *Store) Router() *route.Router { return s.router }
 

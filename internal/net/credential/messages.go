@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple Revocation Revocations
+//msgp:vartuple Revocation Revocations Completeness
 
 // Exchange tells a server of revocations, and learns those that it knows unless its
 // digest is the caller's. Revocations are signed, so anybody may pass them on.
@@ -25,4 +25,19 @@ type Revocation struct {
 type Revocations struct {
 	Digest uint64
 	List   []Revocation
+}
+
+var (
+	// AskCompleteness asks a server how its list of revocations stands. See complete.go.
+	AskCompleteness = wire.Method[wire.Empty, Completeness]{ID: 1001, Name: "credential.AskCompleteness", Roles: paddock.RoleServer | paddock.RoleAdmin}
+	// DeclareComplete is given that answer back, once the server has been told of every revocation.
+	DeclareComplete = wire.Method[Completeness, wire.Empty]{ID: 1002, Name: "credential.DeclareComplete", Roles: paddock.RoleAdmin}
+)
+
+// A Completeness says whether a server has every revocation up to its start.
+type Completeness struct {
+	// Known is false while a metadata server has yet to judge its disk, or stands by on an old one.
+	Known, Complete bool
+	// Incarnation rises with each restore. A server that was left out of one cannot complete the lists of those that took part.
+	Incarnation uint64
 }

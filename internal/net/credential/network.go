@@ -37,6 +37,8 @@ type Network struct {
 	Discover func(context.Context, *wire.Client) ([]string, error)
 	// Wary, if it is set before use, admits no caller until servers have said what is revoked. See noteInformant.
 	Wary bool
+	// Completion, if it is set before use, remembers whether the revocations are complete. Otherwise they count as that.
+	Completion Register
 	// OneWillDo says that the filesystem can work with a single metadata server, so a second may never answer.
 	OneWillDo bool
 	// Outgrown overrules that, while the partitions may have been given three replicas or more.

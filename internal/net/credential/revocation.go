@@ -118,8 +118,9 @@ func (n *Network) record(news []Revocation) {
 	}
 }
 
-// Serve answers Exchange.
+// Serve answers the methods of this package.
 func (n *Network) Serve(server *wire.Server) {
+	n.serveCompleteness(server)
 	Exchange.Handle(server, func(_ context.Context, theirs *Revocations) (*Revocations, error) {
 		err := n.Learn(theirs.List)
 		if err == nil && len(theirs.List) > 0 {

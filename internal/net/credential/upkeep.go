@@ -54,7 +54,7 @@ func (n *Network) Keep(ctx context.Context, servers []string, period time.Durati
 			})
 		}
 		// A server that has just started may have missed a revocation, so it does not wait for the period.
-		if n.Discover != nil && (n.isShut() || unheard && time.Since(began) < hurryFor) {
+		if n.Discover != nil && (n.isShut() || !n.completeness().Complete || unheard && time.Since(began) < hurryFor) {
 			wait.For(ctx, hurriedPeriod)
 		} else {
 			wait.For(ctx, period)
@@ -85,7 +85,7 @@ func (n *Network) compareAll(ctx context.Context, servers []string) (named []str
 }
 
 func (n *Network) compareAndDiscover(ctx context.Context, server *wire.Client) ([]string, error) {
-	if err := n.Compare(ctx, server); err != nil || n.Discover == nil {
+	if err := n.compareAndComplete(ctx, server); err != nil || n.Discover == nil {
 		return nil, err
 	}
 	return n.Discover(ctx, server)

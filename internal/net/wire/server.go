@@ -43,6 +43,8 @@ type Server struct {
 	Observe func(method string, peer Peer, took time.Duration, err error)
 	// Overhear, if set before Serve, sees each request that a handler has dealt with, before the reply leaves.
 	Overhear func(method string, peer Peer, request any, err error)
+	// Admit, if set before Serve, may refuse a call that the peer's role allows.
+	Admit func(peer Peer, method uint16) error
 	// Incompatible, if set before Serve, is told of each caller that speaks another protocol.
 	Incompatible func(Peer, error)
 
@@ -189,6 +191,11 @@ func (s *Server) run(ctx context.Context, peer Peer, id uint16, body payload) (_
 	}
 	if m.Roles&peer.Role == 0 {
 		return nil, fmt.Errorf("%s by %s: %w", m.Name, peer.Name, paddock.ErrDenied)
+	}
+	if s.Admit != nil {
+		if err := s.Admit(peer, id); err != nil {
+			return nil, err
+		}
 	}
 	return m.run(ctx, body.bytes)
 }

@@ -32,6 +32,8 @@ type Restored struct {
 	Incarnation uint64 `json:"incarnation"`
 	// Servers are those whose disks took part.
 	Servers []string `json:"servers"`
+	// Addrs are where they answer.
+	Addrs []string `json:"-"`
 	// Uneven says that their disks were copied at different moments, so the partitions may disagree.
 	Uneven bool `json:"uneven"`
 	// Lacking says that the block servers' copies lack some data. A repair names the files.
@@ -56,9 +58,8 @@ type RestoreOptions struct {
 	To Point
 	// CheckData, if set, asks the block servers for the data that the metadata needs. Its failure refuses the restore.
 	CheckData func(context.Context, Source, Point) (DataReport, error)
-	// Prepare, if set, is given each server that takes part, before any of them serves. Its failure refuses the restore.
-	// OnNewMachines says that none of them has the notes that it kept outside its disk.
-	Prepare func(ctx context.Context, addr string, onNewMachines bool) error
+	// Prepare, if set, is given each server that takes part, before any of them serves.
+	Prepare func(ctx context.Context, addr string)
 }
 
 // A DataReport is what the operator has agreed to do without. Its fields are as in Restored.
@@ -80,9 +81,8 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 		if backup != nil && options.To != ToBackup {
 			err = backup.checkCopied(servers)
 		}
-		onNewMachines := !slices.ContainsFunc(servers, survivor.isOnItsOwnMachine)
 		for i := 0; err == nil && options.Prepare != nil && i < len(servers); i++ {
-			err = options.Prepare(ctx, servers[i].addr, onNewMachines)
+			options.Prepare(ctx, servers[i].addr)
 		}
 		if err == nil && options.CheckData != nil {
 			data, err = options.CheckData(ctx, Source{backup, pool, servers}, options.To)
@@ -100,15 +100,14 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 			return nil, err
 		}
 	}
-	addrs = nil
 	for _, s := range servers {
-		result.Servers, addrs = append(result.Servers, s.Name), append(addrs, s.addr)
+		result.Servers, result.Addrs = append(result.Servers, s.Name), append(result.Addrs, s.addr)
 		result.Uneven = result.Uneven || request.Backup == 0 && slices.ContainsFunc(servers, s.isLaterThan)
 	}
 	if err := orderAll(ctx, pool, servers, orderRestore, func(survivor) *restoreRequest { return request }); err != nil {
 		return nil, cutShort(err)
 	}
-	if servers, err = askAll(ctx, pool, addrs); err != nil {
+	if servers, err = askAll(ctx, pool, result.Addrs); err != nil {
 		return nil, cutShort(err)
 	}
 	if err := checkCopies(servers); err != nil && request.Backup == 0 { // any one copy from a backup is whole
@@ -193,12 +192,6 @@ func (s survivor) checkAmong(servers []survivor) error {
 		}
 	}
 	return nil
-}
-
-// isOnItsOwnMachine is false on one that the disk had left before its backup began, whose note is behind and never saw that.
-func (s survivor) isOnItsOwnMachine() bool {
-	wasLeft := s.Backup != nil && s.HighWater.Backup != s.Backup.Backup && s.HighWater.Mark < s.Mark
-	return s.HighWater.hasFollowed(s.Incarnation) && !wasLeft
 }
 
 // isLaterThan reports whether this server's disk knows of a time that the other's has not reached.

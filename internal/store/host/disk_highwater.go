@@ -39,18 +39,6 @@ func (n *node) fillNote(w *HighWater) {
 	w.Founding, w.Incarnation, w.Mark = uint64(n.Origin()), n.incarnation.Load(), n.mark.Load()
 }
 
-// noteLateness comes before a start's first mark, after which a new machine's note would look like an old one's.
-func (n *node) noteLateness(incarnation uint64, hasHistory bool) {
-	n.changeNote(func(w *HighWater) {
-		w.Late = (w.Late || w.Mark != 0 || hasHistory) && !w.hasFollowed(incarnation) && n.order.restore == nil
-	})
-}
-
-// hasFollowed reports whether the note was kept beside a disk of that incarnation. A standby machine's was not.
-func (w *HighWater) hasFollowed(incarnation uint64) bool {
-	return w.Mark != 0 && !w.Late && w.Incarnation == incarnation
-}
-
 func (h *Host) changeNote(change func(*HighWater)) {
 	h.noting.Lock()
 	defer h.noting.Unlock()

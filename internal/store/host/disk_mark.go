@@ -129,11 +129,14 @@ func (n *node) takeOath() error {
 	if standsBy {
 		found.lineage = nil // the others will refill the disk, so the server loses nothing that they have
 	}
-	n.noteLateness(found.incarnation, found.mark != 0 || standsBy)
+	gap, err := n.judgeGap(kind, batch)
+	if err != nil {
+		return err
+	}
 	if err := n.boot(ctx, found, batch); err != nil {
 		return err
 	}
-	if !standsBy {
+	if n.gap.Store(gap); !standsBy {
 		err = n.startReplicas(false)
 	}
 	n.post(func() { n.standingBy, n.announce = false, true })
@@ -161,7 +164,9 @@ func (n *node) boot(ctx context.Context, found past, batch *pebble.Batch) error 
 		if err := n.adoptBackup(); err != nil {
 			return err
 		}
-		n.noteHighWater()
+		if err := n.noteStart(mark); err != nil {
+			return err
+		}
 		n.panel.Own.SpeakFor(n.Name, lineage, mark)
 	}
 	return n.ctx.Err()

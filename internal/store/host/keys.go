@@ -17,6 +17,8 @@ import (
 //	b                              the boots that led to it
 //	i                              the incarnation that its replicas belong to
 //	j                              whether the restore that began that incarnation has yet to finish
+//	g                              whether what is kept beside the note has a gap: see disk_gap.go
+//	n                              the mark of the last start that the note has seen
 //	x 0 or 1                       the servers that attestations may be doing without: see disk_seats.go
 //	r                              the newest roster
 //	a                              the founders' addresses, as described when it was saved
@@ -34,6 +36,8 @@ var (
 	lineageKey     = []byte{'b'}
 	incarnationKey = []byte{'i'}
 	restoringKey   = []byte{'j'}
+	gapKey         = []byte{'g'}
+	notedKey       = []byte{'n'}
 )
 
 func numbered(p paddock.Partition, prefix ...byte) []byte {

@@ -196,8 +196,8 @@ type HighWater struct {
 	Removed bool
 	// Unbroken says that the server ran from the backup's beginning to its end, or that an operator has gone back to it.
 	Unbroken bool
-	// Late says that the note was begun after the filesystem or was of another incarnation than the disk, and has seen no restore since. What else is kept beside it may have come from old disks.
-	Late bool
+	// Unwritable says that no note can be kept for this start. It is never part of one.
+	Unwritable bool
 }
 
 type foundRequest struct{ Founding uint64 }

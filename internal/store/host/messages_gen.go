@@ -25,7 +25,7 @@ func (z *HighWater) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Backup)
 	o = msgp.AppendBool(o, z.Removed)
 	o = msgp.AppendBool(o, z.Unbroken)
-	o = msgp.AppendBool(o, z.Late)
+	o = msgp.AppendBool(o, z.Unwritable)
 	return
 }
 
@@ -86,9 +86,9 @@ func (z *HighWater) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Late, bts, err = msgp.ReadBoolBytes(bts)
+		z.Unwritable, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Late")
+			err = msgp.WrapError(err, "Unwritable")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

@@ -26,7 +26,10 @@ func (h *Host) migrateLineage(d *disk.Disk) error {
 	if stored, err := disk.Get(d.Log, lineageKey); err != nil || len(stored) > 0 {
 		return err
 	}
-	return d.Log.Set(lineageKey, encode(h.panel.Own.Format1Lineage(h.Name, mark)), pebble.Sync)
+	batch := d.Log.NewBatch()
+	batch.Set(lineageKey, encode(h.panel.Own.Format1Lineage(h.Name, mark)), nil)
+	batch.Set(notedKey, encode(numbers{neverNoted}), nil) // format 1 did not always keep a note
+	return d.Log.Commit(batch, pebble.Sync)
 }
 
 func (h *Host) migrateEntry(from int, key, value []byte) []byte {

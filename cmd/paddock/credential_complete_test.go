@@ -1,0 +1,191 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
+	"github.com/paddockfs/paddock/internal/net/credential"
+	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
+)
+
+// A farmApart has its authority, and the notes of revocations beside that, on another machine.
+type farmApart struct {
+	*clustertest.Cluster
+	t *testing.T
+}
+
+func startFarmApart(t *testing.T, meta string) farmApart {
+	f := farmApart{clustertest.Start(t, "--mounts", "0", "--meta", meta, "--block", "1", "--partitions", "1"), t}
+	f.Must("credential", "issue", "stolen")
+	f.moveAuthority("", ".afar")
+	return f
+}
+
+func (f farmApart) moveAuthority(from, to string) {
+	for _, path := range []string{f.CredentialPath(cluster.AuthorityName), f.RevocationPath("stolen")} {
+		if err := os.Rename(path+from, path+to); !errors.Is(err, os.ErrNotExist) {
+			must(f.t, err)
+		}
+	}
+}
+
+func (f farmApart) withAuthority(args ...string) {
+	f.moveAuthority(".afar", "")
+	f.Must(args...)
+	f.moveAuthority("", ".afar")
+}
+
+func (f farmApart) names() (names []string) {
+	for _, n := range f.Nodes {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+// restartAfter kills every server, and starts them again on what change leaves.
+func (f farmApart) restartAfter(change func()) {
+	f.Kill(f.names()...)
+	change()
+	f.Restart(f.names()...)
+}
+
+func (f farmApart) remove(name string) { must(f.t, os.RemoveAll(filepath.Join(f.Dir(), name))) }
+
+func (f farmApart) move(from, to string) {
+	f.remove(to)
+	must(f.t, os.Rename(filepath.Join(f.Dir(), from), filepath.Join(f.Dir(), to)))
+}
+
+// awaitMounts waits until every server gives a mount's credential the verdict.
+func (f farmApart) awaitMounts(admitted bool) {
+	f.t.Helper()
+	network, err := credential.NewNetwork(f.CredentialPath(cluster.MountName))
+	must(f.t, err)
+	for _, n := range f.Nodes {
+		clustertest.Eventually(f.t, n.Name+" has judged its revocations", func() bool {
+			client := wire.NewClient(network, n.Addr)
+			defer client.Close()
+			_, err := credential.Exchange.Call(f.t.Context(), client, &credential.Revocations{})
+			return admitted && err == nil || !admitted && errors.Is(err, credential.ErrIncomplete)
+		})
+	}
+}
+
+// wantShut checks that the servers work, refuse every mount, and say what to run.
+func (f farmApart) wantShut() {
+	f.t.Helper()
+	f.AwaitHealth()
+	f.awaitMounts(false)
+	network, err := credential.NewNetwork(f.CredentialPath(cluster.AdminName))
+	must(f.t, err)
+	client := wire.NewClient(network, f.Node("meta1").Addr)
+	defer client.Close()
+	if _, err := api.Join.Call(f.t.Context(), client, &api.JoinRequest{Name: "desk"}); !errors.Is(err, credential.ErrIncomplete) {
+		f.t.Errorf("an administrator's mount was told %v", err)
+	}
+}
+
+func (f farmApart) wantOpen() {
+	f.t.Helper()
+	f.AwaitHealth()
+	f.awaitMounts(true)
+}
+
+func (f farmApart) wantRevoked() {
+	f.t.Helper()
+	for _, n := range f.Nodes {
+		if answers(f.t, f.Cluster, "stolen", n.Addr, route.GetMap) {
+			f.t.Errorf("%s admits the revoked credential", n.Name)
+		}
+	}
+}
+
+func TestCopiesOnNewMachinesAdmitNoMountUntilTheAuthorityHasReachedThem(t *testing.T) {
+	t.Parallel()
+	f := startFarmApart(t, "3")
+	f.restartAfter(func() { copyOver(t, f.Cluster, "data", "backup") })
+	f.wantOpen()
+	f.withAuthority("credential", "revoke", "stolen")
+	f.restartAfter(func() {
+		f.move("backup", "data")
+		f.remove("joined")
+		f.remove("data/meta3")
+	})
+	f.wantShut()
+	f.restartAfter(func() {}) // they have notes of their own by now
+	f.wantShut()
+	f.withAuthority("status")
+	f.wantOpen()
+	f.wantRevoked()
+	f.restartAfter(func() {})
+	f.wantOpen()
+}
+
+func TestCopiesOnFormerMachinesAdmitNoMount(t *testing.T) {
+	t.Parallel()
+	f := startFarmApart(t, "1")
+	f.restartAfter(func() { copyOver(t, f.Cluster, "joined", "former") }) // the farm moves, with its notes
+	f.wantOpen()
+	f.restartAfter(func() { f.move("former", "joined") })
+	f.wantShut()
+}
+
+func TestEveryRestoreWaitsForTheAuthority(t *testing.T) {
+	t.Parallel()
+	f := startFarmApart(t, "1")
+	f.restartAfter(func() { copyOver(t, f.Cluster, "data", "backup") })
+	f.wantOpen()
+	// These notes are ahead of the backup, as the farm's own would be. But it moves on to other machines, and revokes there.
+	f.restartAfter(func() { copyOver(t, f.Cluster, "joined", "former") })
+	f.wantOpen()
+	f.withAuthority("credential", "revoke", "stolen")
+	f.restartAfter(func() {
+		f.move("backup", "data")
+		f.move("former", "joined")
+	})
+	if said := f.Run("restore"); said.Code != 0 || !strings.Contains(said.Stderr, "where the authority is") {
+		t.Fatalf("the restore gave %+v", said)
+	}
+	f.wantShut()
+	f.withAuthority("restore")
+	f.wantOpen()
+	f.wantRevoked()
+	f.Must("restore")
+	f.Must("restore", "--forget-revocations")
+	f.wantOpen()
+}
+
+func TestOneServersLostDiskOrNoteNeedsNoAuthority(t *testing.T) {
+	t.Parallel()
+	f := startFarmApart(t, "3")
+	f.restartAfter(func() { copyOver(t, f.Cluster, "data/meta1", "old") })
+	f.wantOpen()
+	for _, change := range []func(){
+		func() { f.move("old", "data/meta1") },
+		func() { f.remove("data/meta2") },
+		func() { f.remove("joined/meta3") },
+	} {
+		f.restartAfter(change)
+		f.wantOpen()
+	}
+}
+
+func TestServersThatCanKeepNoNotesRestartWithoutTheAuthority(t *testing.T) {
+	t.Parallel()
+	f := startFarmApart(t, "1")
+	f.restartAfter(func() {
+		f.remove("data")
+		f.remove("joined")
+		must(t, os.Symlink("nowhere/joined", filepath.Join(f.Dir(), "joined")))
+	})
+	f.Must("format")
+	f.restartAfter(func() {})
+	f.wantOpen()
+}

@@ -1,0 +1,85 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/paddockfs/paddock/internal/net/witness"
+)
+
+// Beside its note a server keeps what must never go back with its disk, and is not in the store: the revocations. That record has a *gap*
+// unless the note has followed this very disk through every start. A restore leaves one too, since the machines may be ones that the
+// filesystem has since left. The gap is stored with the start that finds it, and stays until the caller says that it has been filled.
+
+// A Gap says whether a server may have missed what was kept beside the notes of others.
+type Gap struct {
+	// Judged is false until this start has judged its disk. It serves nothing until then, and the other fields mean nothing.
+	Judged, Open bool
+	Incarnation  uint64
+}
+
+// Gap returns the present node's.
+func (h *Host) Gap() Gap {
+	if gap := h.node.Load().gap.Load(); gap != nil {
+		return *gap
+	}
+	return Gap{}
+}
+
+// CloseGap does nothing unless the server has an open one in that incarnation.
+func (h *Host) CloseGap(incarnation uint64) {
+	n := h.node.Load()
+	if gap := n.gap.Load(); gap != nil && gap.Open && gap.Incarnation == incarnation {
+		n.post(func() {
+			n.work(func() error {
+				defer n.gap.Store(&Gap{Judged: true, Incarnation: incarnation})
+				return n.disk.Log.Set(gapKey, encode(numbers{0}), pebble.Sync)
+			})
+		})
+	}
+}
+
+// judgeGap adds its verdict to the batch of a boot.
+func (n *node) judgeGap(kind diskKind, batch *pebble.Batch) (*Gap, error) {
+	stored := make(numbers, 2)
+	if err := errors.Join(load(n.disk.Log, gapKey, stored[:1]), load(n.disk.Log, notedKey, stored[1:])); err != nil {
+		return nil, err
+	}
+	gap, noted := &Gap{Judged: true, Incarnation: n.incarnation.Load()}, stored[1]
+	switch kind {
+	case foundingDisk:
+	case currentDisk:
+		gap.Open = stored[0] != 0 || !n.highWater.Load().hasFollowed(n.Origin(), noted)
+	default:
+		gap.Open = true
+	}
+	if gap.Open {
+		batch.Set(gapKey, encode(numbers{1}), nil)
+	}
+	batch.Set(notedKey, encode(numbers{cmp.Or(noted, neverNoted)}), nil)
+	return gap, nil
+}
+
+// neverNoted is under notedKey until a start has been noted. No start has so low a mark.
+const neverNoted = 1
+
+// hasFollowed reports whether the note has seen the last start that the disk knows to have been noted.
+func (w *HighWater) hasFollowed(founding witness.Founding, noted uint64) bool {
+	switch noted {
+	case neverNoted:
+		return true
+	case 0: // formats 2 to 5 kept a note wherever they could
+		return w.Mark != 0 || w.Unwritable
+	}
+	return w.Mark >= noted && !founding.Conflicts(witness.Founding(w.Founding))
+}
+
+// noteStart tells the disk only after the note, so that no crash leaves a note that seems to have missed a start.
+func (n *node) noteStart(mark uint64) error {
+	if n.noteHighWater(); n.NoteHighWater == nil || n.highWater.Load().Unwritable {
+		return nil
+	}
+	return n.disk.Log.Set(notedKey, encode(numbers{mark}), pebble.NoSync) // the first write of the start syncs it
+}
