@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,9 +11,14 @@ import (
 	"syscall"
 )
 
-// CheckDataPath refuses a path among the devices that does not exist. A server
-// would make a directory there, which is in memory, and confirm what it wrote to it.
+// CheckDataPath refuses a place where a server would confirm writes that do not last.
 func CheckDataPath(path string) error {
+	fstab, _ := os.ReadFile(fstabPath) // a container may have none
+	return cmp.Or(refuseMissingDevice(path), refuseBareMountPoint(path, string(fstab)))
+}
+
+// refuseMissingDevice fails for a path among the devices that does not exist. A server would make a directory there, which is in memory.
+func refuseMissingDevice(path string) error {
 	if _, err := os.Stat(path); err == nil {
 		return nil
 	}
