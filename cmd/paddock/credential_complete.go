@@ -15,9 +15,9 @@ import (
 
 const completionPause = 20 * time.Millisecond
 
-// spreadNotedRevocations reports whether the servers are left waiting for the authority.
+// spreadNotedRevocations returns the best state in which it leaves a metadata server's list.
 // It is content with one whose list is complete, which tells the rest. A failure is left to the next command.
-func (c *console) spreadNotedRevocations(ctx context.Context) (awaitsAuthority bool) {
+func (c *console) spreadNotedRevocations(ctx context.Context) (best credential.Completeness) {
 	ctx, cancel := context.WithTimeout(ctx, serverComparePeriod)
 	defer cancel()
 	outcomes := make(chan credential.Completeness, len(c.config.Meta))
@@ -28,13 +28,13 @@ func (c *console) spreadNotedRevocations(ctx context.Context) (awaitsAuthority b
 		}()
 	}
 	for range c.config.Meta {
-		outcome := <-outcomes
-		if outcome.Complete {
-			return false
+		if outcome := <-outcomes; outcome.Complete {
+			return outcome
+		} else if outcome.Known {
+			best = outcome
 		}
-		awaitsAuthority = awaitsAuthority || outcome.Known
 	}
-	return awaitsAuthority
+	return best
 }
 
 // completeRevocations gives a metadata server the revocations that are noted here, and returns how its list then stands.
@@ -46,7 +46,7 @@ func (c *console) completeRevocations(ctx context.Context, addr string, mayForge
 		return credential.Completeness{}, err
 	}
 	authority, absence := loadAuthority(c.config)
-	if !state.Known || state.Complete || absence != nil && !mayForget {
+	if !state.BarsMounts() || absence != nil && !mayForget {
 		return *state, c.passOnNotedRevocations(ctx, addr)
 	}
 	if absence == nil {

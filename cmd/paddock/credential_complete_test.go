@@ -83,6 +83,9 @@ func (f farmApart) wantShut() {
 	f.t.Helper()
 	f.AwaitHealth()
 	f.awaitMounts(false)
+	if said := f.Run("status"); !strings.Contains(said.Stdout, "where the authority is") {
+		f.t.Errorf("status gave %+v", said)
+	}
 	network, err := credential.NewNetwork(f.CredentialPath(cluster.AdminName))
 	must(f.t, err)
 	client := wire.NewClient(network, f.Node("meta1").Addr)
@@ -158,6 +161,9 @@ func TestEveryRestoreWaitsForTheAuthority(t *testing.T) {
 	f.wantOpen()
 	f.wantRevoked()
 	f.Must("restore")
+	if !strings.Contains(f.Run("status", "--json").Stdout, "awaits_authority") {
+		t.Error("a second restore did not wait for the authority")
+	}
 	f.Must("restore", "--forget-revocations")
 	f.wantOpen()
 }

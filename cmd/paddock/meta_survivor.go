@@ -22,7 +22,7 @@ const survivorTimeout = 15 * time.Second
 // openBlockServers follows a salvage. If only one metadata server runs, block servers that have restarted are waiting for a second.
 // The salvage stands whatever happens here, so a failure is only told.
 func (c *console) openBlockServers(ctx context.Context) {
-	if c.spreadNotedRevocations(ctx) { // the salvage may have taken an old disk
+	if c.spreadNotedRevocations(ctx).BarsMounts() { // the salvage may have taken an old disk
 		warnOfIncompleteRevocations()
 	}
 	views := c.memberViews(ctx)

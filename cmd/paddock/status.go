@@ -11,6 +11,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/meta/check"
+	"github.com/paddockfs/paddock/internal/net/credential"
 	"github.com/paddockfs/paddock/internal/net/route"
 )
 
@@ -47,8 +48,12 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			if _, err := reach(command.Context(), console.config, console.pool); err != nil {
 				return err
 			}
-			console.spreadNotedRevocations(inTime)
+			revocations := console.spreadNotedRevocations(inTime)
 			status := <-surveyed
+			if !revocations.Known { // the servers may have judged their disks during the survey
+				revocations = console.spreadNotedRevocations(inTime)
+			}
+			status.AwaitsAuthority = revocations.BarsMounts()
 			trash := make(chan *trashStatus, 1)
 			go func() { trash <- console.trash(inTime) }()
 			console.askVersions(inTime, status)
@@ -83,10 +88,13 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 	held := s.held()
 	if len(s.Problems) == 0 && (s.FoundLoss || s.AwaitsRepair) {
 		fmt.Fprintln(w, "All is well with the servers, but not with every file.")
-	} else if len(s.Problems) == 0 && len(held) == 0 {
+	} else if len(s.Problems) == 0 && len(held) == 0 && !s.AwaitsAuthority {
 		fmt.Fprintln(w, "All is well.")
 	} else if len(s.Problems) == 0 {
 		fmt.Fprintln(w, "All is well with the servers, but not with every mount.")
+	}
+	if s.AwaitsAuthority {
+		fmt.Fprintf(w, "! No mount can start: %s.\n", credential.Incomplete)
 	}
 	if s.AwaitsRepair {
 		fmt.Fprintln(w, `! The metadata has gone back in time, so files may seem lost that have only moved. Delete none: stop every mount, and run "paddock fsck --repair".`)

@@ -238,7 +238,7 @@ func (u *up) awaitService(ctx context.Context, started []cluster.Node, isNew boo
 
 // admitMounts matters only to servers that were restored, or have lost their notes.
 func (u *up) admitMounts(ctx context.Context, c *console) error {
-	if !c.spreadNotedRevocations(ctx) {
+	if !c.spreadNotedRevocations(ctx).BarsMounts() {
 		return nil
 	}
 	if u.mounts > 0 {

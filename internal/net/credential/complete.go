@@ -53,9 +53,12 @@ func (n *Network) completeness() Completeness {
 	return n.Completion.Completeness()
 }
 
-// CheckComplete fails while the server must admit no mount. One that has yet to judge its disk has nothing to serve to them.
+// BarsMounts is false for a server that has yet to judge its disk, since that has nothing to serve to them.
+func (c Completeness) BarsMounts() bool { return c.Known && !c.Complete }
+
+// CheckComplete fails while the server must admit no mount.
 func (n *Network) CheckComplete() error {
-	if own := n.completeness(); own.Known && !own.Complete {
+	if n.completeness().BarsMounts() {
 		return errIncomplete
 	}
 	return nil
