@@ -149,6 +149,8 @@ type Attr struct {
 	// Withheld and Turns are as in schema.Inode.
 	Withheld bool
 	Turns    schema.Turns
+	// Reserved is how many unwritten bytes have room set aside.
+	Reserved uint64
 }
 
 // IsDir reports whether the inode is a directory.

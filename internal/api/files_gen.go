@@ -208,8 +208,8 @@ func (z *AllocateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 26
-	o = append(o, 0xdc, 0x0, 0x1a)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -252,6 +252,7 @@ func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Turns")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Reserved)
 	return
 }
 
@@ -472,6 +473,14 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reserved, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -486,7 +495,7 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attr) Msgsize() (s int) {
-	s = 3 + z.Inode.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Target) + msgp.Uint64Size + z.Writer.Msgsize() + msgp.StringPrefixSize + len(z.ACL) + msgp.StringPrefixSize + len(z.DefaultACL) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + z.Parent.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + z.Turns.Msgsize()
+	s = 3 + z.Inode.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Target) + msgp.Uint64Size + z.Writer.Msgsize() + msgp.StringPrefixSize + len(z.ACL) + msgp.StringPrefixSize + len(z.DefaultACL) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + z.Parent.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + z.Turns.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -137,7 +137,7 @@ func (n node) attr() *api.Attr { return new(n.attrValue()) }
 func (n node) attrValue() api.Attr {
 	a := api.Attr{
 		Inode: n.id, Mode: n.Mode, UID: n.UID, GID: n.GID, Links: uint32(len(n.Links)), Rdev: n.Rdev,
-		Size: n.Size, Allocated: n.Allocated, Atime: n.Atime, Mtime: n.Mtime, Ctime: n.Ctime,
+		Size: n.Size, Allocated: n.Allocated, Reserved: n.Reserved.Unwritten(), Atime: n.Atime, Mtime: n.Mtime, Ctime: n.Ctime,
 		Version: n.Version, Target: n.Target, EmptiedAt: n.EmptiedAt, Writer: n.Writer, ACL: n.ACL, DefaultACL: n.DefaultACL,
 		Withheld: n.Withheld, Turns: n.Turns,
 		Mapped: n.Mapped, Torn: n.Torn, LostStores: n.LostStores, HandedOver: n.HandedOver, Serial: n.SoleSerial(),

@@ -127,8 +127,10 @@ func (c *Call) saveNames(n node) {
 }
 
 func (n node) listIfNameless(tx kv.Tx, now int64) {
-	if n.unlinked() && !n.InTrash() {
+	if n.unlinked() && (!n.InTrash() || n.Reserved != nil) {
 		schema.Put(tx, schema.UnlinkedKey(n.id), &schema.Unlinked{Time: now + schema.ClosedAhead.Read(tx, n.id.Partition())})
+	} else if n.Reserved != nil {
+		tx.Delete(schema.UnlinkedKey(n.id)) // it may be back from the trash
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 //
 //   - The transaction that takes a name or a file's bytes away also makes the trash entry.
 //   - An inode's trash links are exactly the trash entries that name it.
-//   - An inode that has one is not listed as Unlinked. So it is not freed, and its data is kept up like any other.
+//   - An inode that has one is not listed as Unlinked, but to end its reservation. So it is not freed, and its data is kept up like any other.
 //   - A deleted directory expires no sooner than the entries in its own trash.
 //   - An entry leaves once, by Restore or by DropFromTrash. Restore fills only a free name.
 //   - Only its expiry or a Purge drops an entry. No shortage of room does.

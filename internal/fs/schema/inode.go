@@ -67,6 +67,8 @@ type Inode struct {
 	OldLaterWriters []paddock.Epoch
 	// Serials has the serial of each of the Links. Only the methods in links.go may change the two.
 	Serials []uint64
+	// Reserved is nil unless fallocate(2) has set room aside for bytes that have yet to be written.
+	Reserved *Reservation
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.

@@ -147,8 +147,8 @@ func (z *Entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 36
-	o = append(o, 0xdc, 0x0, 0x24)
+	// array header, size 37
+	o = append(o, 0xdc, 0x0, 0x25)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -240,6 +240,15 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Serials)))
 	for za0003 := range z.Serials {
 		o = msgp.AppendUint64(o, z.Serials[za0003])
+	}
+	if z.Reserved == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Reserved.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reserved")
+			return
+		}
 	}
 	return
 }
@@ -651,6 +660,25 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Reserved = nil
+		} else {
+			if z.Reserved == nil {
+				z.Reserved = new(Reservation)
+			}
+			bts, err = z.Reserved.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reserved")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -691,6 +719,11 @@ func (z *Inode) Msgsize() (s int) {
 		s += z.OldLaterWriters[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize + (len(z.Serials) * (msgp.Uint64Size))
+	if z.Reserved == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Reserved.Msgsize()
+	}
 	return
 }
 

@@ -29,7 +29,14 @@ func (e *examiner) recount(ctx context.Context, p paddock.Partition) (wrong []di
 		return nil, err
 	}
 	defer snapshot.Close()
-	inodes, lastInode, inodesErr := total(snapshot, schema.Inodes.In(p), func([]byte) int64 { return 1 })
+	var record schema.Inode
+	var reserved uint64
+	inodes, lastInode, inodesErr := total(snapshot, schema.Inodes.In(p), func(value []byte) int64 {
+		if record = (schema.Inode{Links: record.Links[:0]}); schema.Decode(value, &record) == nil {
+			reserved += record.Reserved.Cost()
+		}
+		return 1
+	})
 	var lastToken paddock.Token
 	_, lastArena, arenasErr := total(snapshot, schema.Arenas.In(p), func(value []byte) int64 {
 		if record := schema.Decoded[schema.Arena](value); record != nil && record.Token < schema.MaxNumber {
@@ -52,6 +59,7 @@ func (e *examiner) recount(ctx context.Context, p paddock.Partition) (wrong []di
 	}
 	compare(schema.InodeCount, inodes, false)
 	compare(schema.OwnedBytes, bytes, false)
+	compare(schema.ReservedBytes, int64(reserved), false)
 	compare(schema.LastArena, int64(lastArena), true)
 	compare(schema.LastEpoch, int64(lastEpoch), true)
 	compare(schema.LastToken, int64(lastToken), true)

@@ -104,7 +104,7 @@ func (q *inquiry) names(id paddock.Inode, record *schema.Inode, listed bool) {
 			record.KeepLinks(sound[:len(sound)-1]...)
 			q.save(id, record)
 		}, "a directory has %d names", len(sound))
-	case listed && (!nameless || inTrash):
+	case listed && (!nameless || inTrash && record.Reserved == nil):
 		f = q.find(WronglyCondemned, func() { q.tx.Delete(schema.UnlinkedKey(id)) }, "it is listed as unlinked")
 	default:
 		return

@@ -135,6 +135,7 @@ func (q *inquiry) shape(n *node) (whole bool) {
 	q.placement(n)
 	q.checksums(n)
 	q.counts(n)
+	q.reservation(n)
 	q.acls(n)
 	return true
 }
