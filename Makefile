@@ -9,7 +9,7 @@ packages: export GOFLAGS += -buildvcs=true
 packages: build
 	deploy/packages/build
 
-demo: fuse build
+demo: build
 	@examples/demo/run
 
 # Many tests run the program, whose changes Go's cache of results cannot see; hence -count.
@@ -31,9 +31,9 @@ tools:
 		ip:iproute2 nft:nftables python3:python3 setfacl:acl strace:strace
 
 fuse:
-	@.ci/needs fusermount3:fuse3
+	@[ "$$(id -u)" = 0 ] || { echo 'Only root can make a mount: run this with sudo'; exit 1; }
 	@[ -c /dev/fuse ] || { echo 'FUSE is missing: run "modprobe fuse", or give the container --device /dev/fuse'; exit 1; }
-	@[ -w /dev/fuse ] || { echo 'This user may not open /dev/fuse: run as root, or have root run "chmod 666 /dev/fuse"'; exit 1; }
+	@[ -c /dev/loop-control ] || { echo 'Loop devices are missing: run "modprobe loop", or give the container the /dev of its host'; exit 1; }
 
 # The longer checks. .ci/run calls these after the tests.
 check: demo hosts quick-cases model sim fuzz torture

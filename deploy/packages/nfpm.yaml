@@ -4,7 +4,6 @@ arch: ${ARCH}
 section: admin
 maintainer: lease-fenced-shared-filesystem-on-replic maintainers <maintainers@users.noreply.lease-fenced-shared-filesystem-on-replic.example>
 description: A shared filesystem for render farms
-depends: [fuse3]
 scripts:
   postinstall: deploy/packages/postinstall
 contents:
