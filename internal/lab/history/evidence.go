@@ -37,7 +37,7 @@ func firstUnexplained(operations []porcupine.Operation, info porcupine.Lineariza
 			first = &operations[i]
 		}
 	}
-	c := first.Input.(move)
+	c := first.Input.(*Call)
 	return fmt.Sprintf("%q on %s at %v", c.String(), c.Mount, c.Began)
 }
 

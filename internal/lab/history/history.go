@@ -83,8 +83,6 @@ type Config struct {
 	MaxWriteBytes int
 	// Recovery is how long after a fault a call may still wait, or fail because of it.
 	Recovery time.Duration
-	// Kernel says that Linux may answer a rename by itself, as it does where a mount cannot trace its callers.
-	Kernel bool
 }
 
 func (c *Config) hasKernels() bool {

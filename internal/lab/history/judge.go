@@ -90,13 +90,6 @@ func (v *Verdict) judgeStaleness(subject string, calls []*Call) {
 	}
 }
 
-// A move is a call as Porcupine sees it.
-type move struct {
-	*Call
-	// optional says that it may have done nothing.
-	optional bool
-}
-
 // A model is the rules of one subject.
 type model = porcupine.Model
 
@@ -106,16 +99,16 @@ func modelOf[State comparable](initial State, step func(State, *Call) (State, bo
 	m := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{initial} },
 		Step: func(state, input, _ any) (states []any) {
-			m := input.(move)
-			if next, legal := step(state.(State), m.Call); legal {
+			c := input.(*Call)
+			if next, legal := step(state.(State), c); legal {
 				states = append(states, next)
 			}
-			if m.optional {
+			if c.Unknown { // it may have done nothing
 				states = append(states, state)
 			}
 			return states
 		},
-		DescribeOperation: func(input, _ any) string { return input.(move).String() },
+		DescribeOperation: func(input, _ any) string { return input.(*Call).String() },
 	}
 	return m.ToModel()
 }
@@ -128,9 +121,8 @@ func (v *Verdict) judgeSubject(subject string, calls []*Call, patience time.Dura
 			if _, known := lanes[c.Worker]; !known {
 				lanes[c.Worker] = len(lanes)
 			}
-			m := move{c, c.Unknown || v.record.Kernel && mayHaveMetItself(c, calls)}
 			operations = append(operations, porcupine.Operation{
-				ClientId: lanes[c.Worker], Input: m, Call: int64(c.Began), Return: int64(deadline), Metadata: c.Mount})
+				ClientId: lanes[c.Worker], Input: c, Call: int64(c.Began), Return: int64(deadline), Metadata: c.Mount})
 		}
 	}
 	rules := workloadOf(subject).model(calls)

@@ -75,8 +75,7 @@ func TestJudgeTellsGoodHistoriesFromBad(t *testing.T) {
 		{"a full directory is removed", "names-1", Linearizable, Record{Calls: inTurn(
 			named(verbMkdir, boxName), named(verbCreate, boxedName), named(verbRmdir, boxName))}},
 		{"two renames win", "names-1", Linearizable, Record{Calls: racingMoves}},
-		{"Linux lets two renames win", "names-1", "", Record{Calls: racingMoves, Kernel: true}},
-		{"Linux does not lose a lone rename", "names-1", Linearizable, Record{Calls: inTurn(publish("a/0", one), move, missing("b/0")), Kernel: true}},
+		{"a lone rename is lost", "names-1", Linearizable, Record{Calls: inTurn(publish("a/0", one), move, missing("b/0"))}},
 		{"directories loop", "ring-1", Linearizable, Record{Calls: inTurn(named(verbMoveIn, "x"), named(verbMoveIn, "y"), named(verbMoveIn, "z"))}},
 		{"a refused move happens", "ring-1", Linearizable, Record{Calls: inTurn(
 			refused(syscall.ENOENT, named(verbMoveIn, "x")), refused(syscall.ENOENT, named(verbFind, "x")))}},

@@ -98,7 +98,7 @@ type stage struct {
 // Start starts the load. Every mount must be working.
 func Start(config Config) (*Load, error) {
 	l := &Load{config: config}
-	l.start, l.record = time.Now(), Record{Seed: config.Seed, Kernel: config.Kernel, Recovery: config.Recovery}
+	l.start, l.record = time.Now(), Record{Seed: config.Seed, Recovery: config.Recovery}
 	l.hurry.Store(new(make(chan struct{})))
 	ctx, stop := context.WithCancel(context.Background())
 	l.stop = stop

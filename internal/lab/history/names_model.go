@@ -89,14 +89,3 @@ func rename(c *Call, from, to *entry) bool {
 	}
 	return c.gave(0)
 }
-
-// mayHaveMetItself reports whether Linux may have answered this rename by itself.
-// It looks up the source and then the target, and if both are the same file it
-// reports success and does nothing. Another mount can move the file in between.
-func mayHaveMetItself(c *Call, calls []*Call) bool {
-	return c.Verb == verbRename && c.Errno == 0 && slices.ContainsFunc(calls, func(other *Call) bool {
-		arrives := other.To == c.To || other.Verb == verbLink && other.Name == c.To
-		return arrives && other.Mount != c.Mount && other.Errno == 0 &&
-			(other.overlaps(c) || other.Unknown && other.Began < c.Ended)
-	})
-}

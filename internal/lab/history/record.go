@@ -22,7 +22,6 @@ const never Time = math.MaxInt64
 // A Record is all that the judge knows.
 type Record struct {
 	Seed     uint64
-	Kernel   bool
 	Recovery time.Duration
 
 	Calls      []Call

@@ -33,13 +33,11 @@ type user struct {
 // users has root, two users who share the supplementary group 2, and a stranger.
 var users = []user{{}, {1, 1, []uint32{2}}, {2, 2, nil}, {3, 3, []uint32{1, 4}}}
 
-// become changes this thread alone. Only root can be someone else.
+// become changes this thread alone.
 func (u user) become() {
-	if os.Geteuid() == 0 {
-		unix.RawSyscall(unix.SYS_SETGROUPS, uintptr(len(u.groups)), uintptr(unsafe.Pointer(unsafe.SliceData(u.groups))), 0)
-		unix.Setfsgid(u.gid)
-		unix.Setfsuid(u.uid)
-	}
+	unix.RawSyscall(unix.SYS_SETGROUPS, uintptr(len(u.groups)), uintptr(unsafe.Pointer(unsafe.SliceData(u.groups))), 0)
+	unix.Setfsgid(u.gid)
+	unix.Setfsuid(u.uid)
 }
 
 // A side is one of the two directories that are compared.
@@ -72,24 +70,6 @@ func newSide(t *testing.T, root string) *side {
 		})
 	})
 	return s
-}
-
-// openUp lets an ordinary user, who owns everything, go wherever root could.
-func (s *side) openUp() (restore func()) {
-	var undo []func()
-	filepath.WalkDir(s.root, func(path string, entry os.DirEntry, err error) error {
-		var stat unix.Stat_t
-		if os.Geteuid() != 0 && unix.Lstat(path, &stat) == nil && stat.Mode&0o700 != 0o700 {
-			unix.Chmod(path, stat.Mode|0o700)
-			undo = append(undo, func() { unix.Chmod(path, stat.Mode) })
-		}
-		return nil
-	})
-	return func() {
-		for _, step := range slices.Backward(undo) {
-			step()
-		}
-	}
 }
 
 // Odd seeds use one mount, and also use files that they keep open between calls. Even seeds send
@@ -134,9 +114,7 @@ func compare(t *testing.T, local, ours *side, roots []string, d *dice) {
 		users[0].become()
 		if got != want && refusesPermission(want) && !strings.HasSuffix(got, "<nil>") {
 			// POSIX lets a call with two faults report either. The other is the one that stops root.
-			restore := local.openUp()
 			want = call.run(local)
-			restore()
 		}
 		story = append(story, fmt.Sprintf("user %d: %s = %s", who.uid, call.text, want))
 		if got != want {

@@ -99,7 +99,7 @@ func (p *Player) Start(order Order, _ *struct{}) (err error) {
 		return err
 	}
 	config := history.Config{Seed: order.Seed, Pause: 20 * time.Millisecond, Hold: order.Cluster.Lease.Duration * 3 / 2,
-		MaxWriteBytes: 3 << 20, Recovery: recovery, Kernel: os.Geteuid() != 0}
+		MaxWriteBytes: 3 << 20, Recovery: recovery}
 	for i, n := range cluster.WithRole(order.Cluster.Nodes, cluster.RoleMount) {
 		config.Mounts = append(config.Mounts, history.Mount{Name: n.Name, FS: history.Directory(round(tops[i], order.Round))})
 	}

@@ -37,7 +37,7 @@ func (t *torture) chooseFeatures() {
 		switch {
 		case chosen&(1<<i) == 0:
 		case feature == featureACLs && !canTryACLs():
-			t.omit("ACLs need root, setfacl(1) and setpriv(1)")
+			t.omit("ACLs need setfacl(1) and setpriv(1)")
 		default:
 			t.report.Features = append(t.report.Features, feature)
 		}
@@ -48,7 +48,7 @@ func (t *torture) chooseFeatures() {
 func canTryACLs() bool {
 	_, noSetfacl := exec.LookPath("setfacl")
 	_, noSetpriv := exec.LookPath("setpriv")
-	return os.Geteuid() == 0 && noSetfacl == nil && noSetpriv == nil
+	return noSetfacl == nil && noSetpriv == nil
 }
 
 func (t *torture) uses(feature string) bool { return slices.Contains(t.report.Features, feature) }
