@@ -32,7 +32,7 @@ var ignoredOptions = []string{
 }
 
 // The kernel shows these options of a FUSE mount, and mount(8) hands them back in a remount.
-var shownOptions = []string{"sync", "user_id", "group_id", "default_permissions", "allow_other", "max_read", "blksize"}
+var shownOptions = []string{"user_id", "group_id", "default_permissions", "allow_other", "max_read", "blksize"}
 
 // isRemount reports whether args are SOURCE MOUNTPOINT -o remount,... Without a line in fstab, mount(8) knows
 // a mount as fuse.paddock, and has mount.fuse run this program so, under its own name.

@@ -101,9 +101,6 @@ func TestASquashedRootIsNobody(t *testing.T) {
 
 // asRootWithOwnMounts runs a script where $1 is a mount that squashes root, $2 one that does not, and "user" runs a command as user 1000.
 func asRootWithOwnMounts(t *testing.T, script string) {
-	if os.Geteuid() != 0 {
-		t.Skip("it needs two users")
-	}
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1")
 	c.Must("credential", "issue", "desk", "--squash-root")
 	must(t, remount(t, c, "desk"))
@@ -147,7 +144,7 @@ func TestASquashedRootIsNotToldThatItMayWriteRootsFile(t *testing.T) {
 	must(t, os.WriteFile(c.Mount(1, "roots"), nil, 0o644))
 	const read, write = 4, 2
 	must(t, syscall.Access(c.Mount(2, "roots"), read))
-	if err := syscall.Access(c.Mount(2, "roots"), write); os.Geteuid() == 0 && err != syscall.EACCES {
+	if err := syscall.Access(c.Mount(2, "roots"), write); err != syscall.EACCES {
 		t.Errorf("access gave %v", err)
 	}
 }

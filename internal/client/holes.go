@@ -54,16 +54,6 @@ func (h *Handle) NextHole(ctx context.Context, offset uint64) (uint64, error) {
 	return size, err
 }
 
-// IsUnwritten reports whether the file is known to have no extent among these bytes.
-func (h *Handle) IsUnwritten(ctx context.Context, start, end uint64) bool {
-	var written stretch
-	size, err := h.sizeBeyond(ctx, start)
-	if err == nil {
-		written, err = h.file.nextWritten(ctx, start, size)
-	}
-	return err == syscall.ENXIO || err == nil && written.start >= end
-}
-
 // nextWritten returns what the first extent has from offset on, or ENXIO if there is none.
 func (f *file) nextWritten(ctx context.Context, offset, size uint64) (_ stretch, err error) {
 	for offset < size {

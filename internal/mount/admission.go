@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -32,12 +33,23 @@ func (fs *filesystem) admitCaller(in *fuse.InHeader, origin fusedev.Origin) fuse
 	if origin == fusedev.Kernel || origin == fusedev.ProgramOrDriver && in.Uid == 0 && fs.mayBackLoopDevice(in.NodeId) {
 		return fuse.OK
 	}
+	fs.logRefusal("refused a program that is outside the mount's PID namespace: run the mount with --pid=host (Docker, Podman) "+
+		"or hostPID: true (Kubernetes), or give the program the host's own mount", in.Uid)
+	return fuse.EACCES
+}
+
+// refuseHidden returns the error for a request that cannot be served rightly without its system call, which a security module hides.
+func (fs *filesystem) refuseHidden(r *request) error {
+	fs.logRefusal("refused a program whose system calls a security module hides: let the mount's process trace all others, "+
+		"as with SELinux's deny_ptrace off, or an unconfined AppArmor profile", r.caller.UID)
+	return syscall.EACCES
+}
+
+func (fs *filesystem) logRefusal(message string, uid uint32) {
 	logged := &fs.admission.logged
 	if last := logged.Load(); (last == nil || time.Since(*last) > refusalsLoggedEvery) && logged.CompareAndSwap(last, new(time.Now())) {
-		fs.log.Error("refused a program that is outside the mount's PID namespace: run the mount with --pid=host (Docker, Podman) "+
-			"or hostPID: true (Kubernetes), or give the program the host's own mount", "uid", in.Uid)
+		fs.log.Error(message, "uid", uid)
 	}
-	return fuse.EACCES
 }
 
 // mayBackLoopDevice reports whether any of the mount's files is behind a loop device. To ask which would be a request of our own.

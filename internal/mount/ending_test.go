@@ -30,11 +30,9 @@ func TestAMountPublishesHoweverItIsEnded(t *testing.T) {
 	if !signal.Ignored(syscall.SIGHUP) { // or the mount would inherit that
 		ended("a hangup", 0, func() { c.Node("mount1").Signal(syscall.SIGHUP) })
 	}
-	if os.Geteuid() == 0 {
-		ended("an abort", 1, func() {
-			if err := unix.Unmount(c.Mount(1), unix.MNT_FORCE); err != unix.EBUSY {
-				t.Fatalf("unmounting gave %v", err)
-			}
-		})
-	}
+	ended("an abort", 1, func() {
+		if err := unix.Unmount(c.Mount(1), unix.MNT_FORCE); err != unix.EBUSY {
+			t.Fatalf("unmounting gave %v", err)
+		}
+	})
 }

@@ -52,9 +52,9 @@ func Rejoin(mountpoint string) error {
 	case errors.Is(err, unix.EOPNOTSUPP):
 		return nil // its program is from before mounts were held
 	case errors.Is(err, unix.EPERM):
-		return fmt.Errorf("only root, or the user who mounted it, may let %s rejoin", mountpoint)
+		return fmt.Errorf("only root may let %s rejoin", mountpoint)
 	case errors.Is(err, unix.EACCES):
-		return fmt.Errorf("the mount at %s refuses this program: run it in the mount's PID namespace, as a user whom the mount serves", mountpoint)
+		return fmt.Errorf("the mount at %s refuses this program: run it in the mount's PID namespace", mountpoint)
 	case err != nil:
 		return fmt.Errorf("the mount at %s does not answer (%w); mount it again", mountpoint, err)
 	case n > 0:
@@ -88,7 +88,7 @@ func uptime() time.Duration {
 }
 
 func (fs *filesystem) rejoin(r *request, asked time.Duration, into []byte) (uint32, fuse.Status) {
-	if r.caller.UID != 0 && int(r.caller.UID) != os.Geteuid() {
+	if r.caller.UID != 0 {
 		return 0, r.endChange(syscall.EPERM)
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, rejoinPatience)
@@ -102,7 +102,7 @@ func (fs *filesystem) rejoin(r *request, asked time.Duration, into []byte) (uint
 
 // drain returns once each call that was under way has ended, or is known to inOldCall.
 //
-// To wait them out takes hundreds of answers in turn, which is minutes if the servers are slow. Only a mount that cannot trace every caller has to.
+// To wait them out takes hundreds of answers in turn, which is minutes if the servers are slow. That is needed only beside a caller whose call cannot be read.
 func (fs *filesystem) drain(ctx context.Context) error {
 	census := proc.TakeCensus()
 	fs.census.Swap(census).Close()

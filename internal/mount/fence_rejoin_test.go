@@ -19,7 +19,7 @@ import (
 )
 
 func needsACensus(t *testing.T) {
-	if os.Geteuid() != 0 || proc.TakeCensus().IsPartial() {
+	if proc.TakeCensus().IsPartial() {
 		t.Skip("it needs to see every thread")
 	}
 }

@@ -52,7 +52,7 @@ type taker struct {
 	handle              *client.Handle // that a heritable lock of this mount belongs to
 	// handedDown has the descriptors that an ancestor had of the file, if that opened it.
 	handedDown []proc.Descriptor
-	// opener is the note of an ancestor that opened the file, if that cannot be traced, and so is not found among the heirs.
+	// opener is the note of an ancestor that opened the file, if a security module hides that, and so is not found among the heirs.
 	opener *taker
 }
 
@@ -95,13 +95,12 @@ func newTakers(mountpoint string, device uint64, log *slog.Logger) *takers {
 	return ts
 }
 
-// notesDir returns a directory that only this user can change, or nothing, and whether it had to be made.
+// notesDir returns a directory that only root can change, or nothing, and whether it had to be made.
 func notesDir() (_ string, isNew bool) {
-	uid := os.Geteuid()
-	for _, dir := range []string{"/run/paddock-locks", fmt.Sprintf("/run/user/%d/paddock-locks", uid), fmt.Sprintf("/tmp/paddock-locks.%d", uid)} {
+	for _, dir := range []string{"/run/paddock-locks", "/tmp/paddock-locks.0"} {
 		isNew = os.Mkdir(dir, 0o700) == nil // what counts is what is there afterwards
 		var stat syscall.Stat_t
-		if syscall.Lstat(dir, &stat) == nil && stat.Mode == syscall.S_IFDIR|0o700 && int(stat.Uid) == uid && unix.Access(dir, unix.W_OK) == nil {
+		if syscall.Lstat(dir, &stat) == nil && stat.Mode == syscall.S_IFDIR|0o700 && stat.Uid == 0 && unix.Access(dir, unix.W_OK) == nil {
 			return dir, isNew
 		}
 	}
@@ -188,7 +187,7 @@ func (ts *takers) drop(chosen func(*taker) bool) {
 }
 
 // believes reports whether the taker may still think that it has its lock on an earlier mount.
-// One that cannot be traced may for as long as anything keeps that mount in the kernel.
+// One that a security module hides may for as long as anything keeps that mount in the kernel.
 func (t *taker) believes() bool {
 	if !t.isNoted() || !t.Alive() {
 		return false

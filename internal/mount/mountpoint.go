@@ -48,20 +48,20 @@ func Detach(mountpoint string) error {
 }
 
 // mounted asks the kernel's table, since a mount that is dead or paused cannot answer for itself.
-func mounted(mountpoint string) bool { return mountedWith(mountpoint) != nil }
+func mounted(mountpoint string) bool { return mountedAs(mountpoint) != "" }
 
-// mountedWith returns the options that the mount table shows for a mount of ours there.
-func mountedWith(mountpoint string) (options []string) {
-	const where, kind, how = 1, 2, 3
+// mountedAs returns the type of the topmost mount of ours there, if there is one.
+func mountedAs(mountpoint string) (fsType string) {
+	const where, kind = 1, 2
 	table, _ := os.ReadFile("/proc/self/mounts") // without /proc there is nothing that we could clear
 	escaped := strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`).Replace(resolve(mountpoint))
 	for line := range strings.Lines(string(table)) {
 		fields := strings.Split(line, " ")
-		if len(fields) > how && fields[where] == escaped && (fields[kind] == "fuse."+subtype || fields[kind] == "fuseblk."+subtype) {
-			options = strings.Split(fields[how], ",")
+		if len(fields) > kind && fields[where] == escaped && (fields[kind] == "fuse."+subtype || fields[kind] == "fuseblk."+subtype) {
+			fsType = fields[kind]
 		}
 	}
-	return options
+	return fsType
 }
 
 // resolve follows symbolic links as far as it can without touching the mount point itself.

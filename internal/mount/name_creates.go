@@ -41,10 +41,8 @@ func (fs *filesystem) create(r *request, name string, mode uint32, flags int, fi
 			if err := fs.checkTaken(r, &found.Attr, flags); err != nil {
 				return nil, err
 			}
-			if found.Size == 0 {
-				flags &^= syscall.O_TRUNC // whatever it has by now was written after this open found it
-			}
-			return fs.client.Open(r.ctx, r.caller, found.Inode, flags)
+			// It was empty, if it was to be emptied. Whatever it has by now was written after this open found it.
+			return fs.client.Open(r.ctx, r.caller, found.Inode, flags&^syscall.O_TRUNC)
 		}
 	}
 }
@@ -64,12 +62,8 @@ func (fs *filesystem) outlastCreate(r *request, attr api.Attr, err error) (api.A
 }
 
 // checkTaken gives ESTALE for an open that the kernel might refuse, though the servers would not.
+// Only the kernel knows what a security module allows, so no create empties a file.
 func (fs *filesystem) checkTaken(r *request, found *api.Attr, flags int) error {
-	file := fs.inodes.Use(found.Inode)
-	defer file.Done()
-	if mayRun, _ := file.IsRead(); mayRun && found.Mode&0o111 != 0 && flags&syscall.O_TRUNC != 0 {
-		return syscall.ESTALE
-	}
 	if r.caller.UID == 0 && !r.thread().Has(unix.CAP_DAC_OVERRIDE) { // to the servers, user 0 has every capability
 		return syscall.ESTALE
 	}

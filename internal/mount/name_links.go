@@ -20,7 +20,7 @@ const rememberedLinks = 4096
 // When an unlink returns, the kernel takes one from its count of the file's names. If
 // a look-up has meanwhile given it the count after that unlink, it subtracts twice, and
 // at zero it refuses link(2) without asking us. So a thread that is about to link is told of one name more.
-// So is one that cannot be traced. Its stat(2) is not misled, since the kernel asks again for that.
+// So is one whose call is hidden. Its stat(2) is not misled, since the kernel asks again for that.
 type linked struct {
 	*lru.Cache[paddock.Inode, struct{}]
 }

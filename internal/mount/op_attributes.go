@@ -147,7 +147,6 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	r.noteFsetid(in)
-	defer fs.truncators.Remove(r.thread())
 	request := api.SetAttrRequest{Inode: r.inode, Set: fields(in.Valid), Mode: in.Mode, UID: in.Owner.Uid, GID: in.Owner.Gid,
 		Size: in.Size, Atime: joinTime(in.Atime, in.Atimensec), Mtime: joinTime(in.Mtime, in.Mtimensec)}
 	if err := fs.unfold(&r, &request); err != nil {
@@ -172,8 +171,6 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 func (fs *filesystem) setFileAttr(r *request, f *openFile, request api.SetAttrRequest) (api.Attr, error) {
 	apply := func() (api.Attr, error) { return fs.client.SetAttr(r.ctx, r.caller, request) }
 	switch {
-	case request.Set == 0 && fs.followsFeigned(r):
-		return fs.endFeigned(r)
 	case request.Set&api.SetSize == 0: // earlier stores to a map would later undo the time or the mode
 		return fs.change(r, r.inode, vfs.Change{DropTo: math.MaxInt64}, apply)
 	case f != nil && fs.mayBeRollback(r, f, request.Size):

@@ -86,7 +86,7 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 // lostItsDescriptor reports whether a POSIX lock's descriptor was closed during the call. The kernel then says EBADF,
 // and drops the process's locks without telling us. Ask once the lock is taken: a later close will drop it by its FLUSH.
 //
-// Of a caller that cannot be traced we know only whether a close overtook the call. That may have been of a duplicate,
+// Of a caller whose call is hidden we know only whether a close overtook the call. That may have been of a duplicate,
 // but a refusal is then at least true to what is held.
 func (fs *filesystem) lostItsDescriptor(r *request, in *fuse.LkIn, overtaken bool) bool {
 	if in.LkFlags&fuse.LK_FLOCK != 0 {

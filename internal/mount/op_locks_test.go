@@ -55,7 +55,7 @@ func TestALostLockBarsANewDescriptorOfItsHolder(t *testing.T) {
 	c.Must("fence", "mount2")
 	must(t, mount.Rejoin(place))
 	put(t, c.Mount(1), "db", []byte("BB"))
-	if got, err := io.ReadAll(open(t, place, "db", os.O_RDONLY)); !errors.Is(err, unix.EIO) {
+	if got, err := os.ReadFile(c.Mount(2, "db")); !errors.Is(err, unix.EIO) {
 		t.Errorf("it read %q: %v", got, err)
 	}
 	unix.Flock(int(holder.Fd()), unix.LOCK_UN) // gives EIO

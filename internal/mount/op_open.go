@@ -38,8 +38,7 @@ type openFile struct {
 
 	// These find the ends of its calls; see write_calls.go.
 	synced      syncedCall
-	copies      sync.Map // of copyCall, by proc.Thread
-	parts       partClock
+	copies      sync.Map    // of copyCall, by proc.Thread
 	wasFull     atomic.Bool // its last part
 	probing     atomic.Bool
 	unreachable atomic.Bool // to the last probe
@@ -59,7 +58,6 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	r := fs.begin(cancel, &in.InHeader)
 	fs.retries.renew(r.thread())
 	fs.gateway.noteOpen(&r, in.Flags)
-	fs.noteOpen(&r, in.Flags)
 	handle, err := fs.client.Open(r.ctx, r.caller, r.inode, int(in.Flags))
 	if err == nil {
 		if handle.LastAttr().Mapped {
@@ -118,6 +116,9 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	keepPages, err := f.record.Open(r.ctx, f.reads, mode != syscall.O_RDONLY)
 	if err == nil && f.reads && fs.client.HasLostLock(handle.Inode()) { // or its holder could map the pages that others load
 		err = handle.MayRead(r.ctx, r.caller)
+	}
+	if err == nil && mode != syscall.O_RDONLY && fs.device.NoSyncs != nil { // it was mounted read-only, and mount(2) has changed that
+		err = syscall.EROFS
 	}
 	if err != nil {
 		fs.release(f)

@@ -29,14 +29,11 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		fs.acls.modes.await(r.ctx, in.NodeId)
 	}
 	err := fs.write(&r, f, in, data)
-	fs.truncators.Remove(r.thread())
 	f.record.Answering()
 	return uint32(len(data)), r.endChange(err)
 }
 
 func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []byte) (err error) {
-	f.parts.begin()
-	defer f.parts.end()
 	call, err := fs.callIn(r)
 	if err != nil {
 		return err
@@ -48,7 +45,7 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 		err = fs.checkOffset(r, f, call, &part)
 	}
 	synced := in.Flags&syscall.O_DSYNC != 0
-	if rest, goesOn := fs.followCopy(r, f, call, &part); goesOn {
+	if rest, goesOn := f.followCopy(r.thread(), call, &part); goesOn {
 		rest.fsyncFollows, synced = synced && !f.syncs && !f.direct, f.syncs
 		defer func() {
 			if err == nil {
@@ -72,7 +69,7 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	}
 	fs.client.Between(r.inode, 0)
 	if err = f.SyncWrite(r.ctx); err != nil { // no FSYNC follows a direct write
-		f.synced.giveUp(call)
+		f.synced.giveUp(part.Offset, r.thread().IsKilled())
 	}
 	return err
 }

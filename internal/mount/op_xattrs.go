@@ -14,12 +14,6 @@ func (fs *filesystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	if asked, ok := rejoinAskedAt(name); ok {
 		return fs.rejoin(&r, asked, into)
 	}
-	if name == capabilityAttribute && len(into) == 0 && fs.feignsCapabilities(&r) {
-		return 1, r.end(syscall.ERANGE)
-	}
-	if name == capabilityAttribute && len(into) > 0 && fs.retractsFeigned(&r) {
-		return 0, r.end(syscall.ENODATA) // after EOPNOTSUPP the kernel would ask for the length again, and pass that on
-	}
 	var value []byte
 	var err error
 	if acl.IsName(name) {
@@ -61,8 +55,5 @@ func (fs *filesystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name
 
 func (fs *filesystem) RemoveXAttr(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
-	if name == capabilityAttribute && fs.removesFeigned(&r) {
-		return r.endChange(syscall.EOPNOTSUPP) // which the kernel takes for success
-	}
 	return r.endChange(fs.client.SetXattr(r.ctx, r.caller, api.SetXattrRequest{Inode: r.inode, Name: name, Remove: true}))
 }

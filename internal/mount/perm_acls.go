@@ -15,7 +15,6 @@ import (
 	"github.com/paddockfs/paddock/internal/client/cache"
 	"github.com/paddockfs/paddock/internal/fs/acl"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
-	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // recentFiles is more files than are asked about during one check of permissions.
@@ -62,12 +61,10 @@ func (as *acls) note(attr *api.Attr, asked time.Time) {
 	}
 }
 
-var overridesPermissions = sync.OnceValue(func() bool { return proc.Self().Has(unix.CAP_DAC_OVERRIDE) })
-
 // getACL serves both getxattr(2) and the kernel's checks.
 func (fs *filesystem) getACL(r *request, in *fuse.InHeader, name string) ([]byte, error) {
-	switch own := fs.visitors.of(in) != nil || fs.isEchoed(in); {
-	case own && overridesPermissions():
+	switch {
+	case fs.visitors.of(in) != nil || fs.isEchoed(in):
 		return nil, syscall.EACCES // the kernel keeps no refusal, and lets them pass anyway
 	case r.inode == 0: // one of the mount's own nodes
 		return nil, syscall.ENODATA

@@ -15,8 +15,8 @@ import (
 
 func TestACLs(t *testing.T) {
 	for _, program := range []string{"setfacl", "rsync"} {
-		if _, err := exec.LookPath(program); err != nil || os.Geteuid() != 0 {
-			t.Skip("it needs root, and " + program)
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip("it needs " + program)
 		}
 	}
 	runScenarios(t, map[string]scenario{

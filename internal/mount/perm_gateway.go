@@ -73,7 +73,7 @@ func (fs *filesystem) unfold(r *request, change *api.SetAttrRequest) error {
 	if change.Set&api.SetMode == 0 {
 		return nil
 	}
-	return access.ChmodFolded(&attr, change.Mode, false)
+	return access.ChmodFolded(&attr, change.Mode)
 }
 
 func (g gateway) noteLookup(r *request) {

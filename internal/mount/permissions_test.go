@@ -14,9 +14,6 @@ import (
 
 // These calls are allowed or refused by the kernel, with no request of their own.
 func TestTheKernelChecksWhatItDoesNotAskAbout(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("it needs a second user")
-	}
 	runScenarios(t, map[string]scenario{
 		"a closed directory cannot be watched":  aClosedDirectoryCannotBeWatched,
 		"dot dot needs search":                  dotDotNeedsSearch,

@@ -12,8 +12,8 @@ func Remount(mountpoint string, options []string) error {
 	if !mounted(mountpoint) {
 		return fmt.Errorf("%s is not a mount of Paddock", mountpoint)
 	}
-	if slices.Contains(mountedWith(mountpoint), "sync") { // which stands in for syncfs(2)
-		options = append(slices.Clip(options), "sync")
+	if mountedAs(mountpoint) == "fuse."+subtype && !slices.Contains(options, "ro") {
+		return fmt.Errorf("%s has no loop device, which a writable mount needs: unmount it, and mount it again", mountpoint)
 	}
 	if err := fusedev.Remount(mountpoint, kernelOptions(options)); err != nil {
 		return fmt.Errorf("remounting %s: %w", mountpoint, err)

@@ -44,10 +44,13 @@ func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) 
 func (r *request) thread() proc.Thread { return r.ctx.caller }
 
 // callIn returns the system call that a request serves. Its caller may first need a CPU on which to fall asleep.
+// It fails for a caller that a security module hides, whose reads and writes are therefore refused.
 func (fs *filesystem) callIn(r *request) (proc.Call, error) {
 	for began := time.Now(); ; {
 		call, known := fs.threads.Call(r.thread())
 		switch {
+		case call.Number == proc.Hidden:
+			return call, fs.refuseHidden(r)
 		case known:
 			return call, nil
 		case time.Since(began) > fs.client.Patience():

@@ -11,9 +11,6 @@ import (
 )
 
 func TestChecksBindBesideOtherCalls(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("it needs a second user")
-	}
 	runScenarios(t, map[string]scenario{
 		"a changed mode, beside a writer":   aChangedModeBindsBesideAWriter,
 		"a create's, beside a name's birth": aRefusedCreateTruncatesNothing,

@@ -18,7 +18,7 @@ import (
 
 // A route opens a visitor's file.
 //
-// The best is a file handle, which takes no lock at all. But that needs CAP_DAC_READ_SEARCH, and a kernel that has the file in memory.
+// The best is a file handle, which takes no lock at all. But that needs a mount that is in its place, and a kernel that has the file in memory.
 // The other is a name in the lobby: a directory in the root that only visitors can find, and so nobody else can lock.
 // The way there takes the root's lock only if the kernel has let go of the lobby's name, as when memory is short.
 // To hold on to that name would keep the mount busy.
@@ -118,7 +118,7 @@ func (fs *filesystem) visitNode(caller proc.Thread, node uint64, v *visit, use f
 var errNoHandle = errors.New("the mount cannot open it by its handle")
 
 // openInPlace opens a directory by the names that the kernel has, since a name in the lobby would move it there.
-// If the mount's user may not go that way, the caller's working directory may be the one.
+// If the mount is covered, or those names have changed, the caller's working directory may be the one.
 func (fs *filesystem) openInPlace(caller proc.Thread, node uint64) (fd int, err error) {
 	path, _ := fs.nodes.path(node)
 	err = fs.echoing(func() error {

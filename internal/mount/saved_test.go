@@ -119,9 +119,6 @@ func TestAKillTearsNoLongWrite(t *testing.T) {
 
 func TestAWriteThatSharesItsOffsetWithAKilledOneFollowsIt(t *testing.T) {
 	t.Parallel()
-	if os.Geteuid() != 0 {
-		t.Skip("the mount must be able to copy this process's descriptor")
-	}
 	c := smallCluster(t)
 	log := open(t, c.Mount(1), "log", os.O_CREATE|os.O_WRONLY)
 	writer := command(t, `exec dd if=/dev/zero bs=32M count=4`)

@@ -293,9 +293,7 @@ func permissionsHold(t *testing.T, here, there string) {
 		try ': >>file'; try 'test -w file'; try 'ls dir'; try 'cat program'
 		# Only a mount that root runs is sure to see that a FIFO is being opened.
 		try '[ "$EUID" = 1234 ] && : <>fifo'`, there)
-	if os.Geteuid() == 0 {
-		attempts.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1234, Gid: 1234, Groups: []uint32{7, group}}}
-	}
+	attempts.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 1234, Gid: 1234, Groups: []uint32{7, group}}}
 	got, err := attempts.CombinedOutput()
 	if want := "yyyyyynnnnn"; err != nil || string(got) != want {
 		t.Fatalf("got %q (%v), want %q", got, err, want)

@@ -80,9 +80,6 @@ func ranApart(t *testing.T) bool {
 // The last reference is the map's, so no close waits for the stores.
 func TestUnmountingWaitsUntilMappedStoresArePublished(t *testing.T) {
 	t.Parallel()
-	if os.Geteuid() != 0 {
-		t.Skip("it needs root")
-	}
 	if ranApart(t) {
 		return
 	}

@@ -1,7 +1,6 @@
 package mount_test
 
 import (
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,9 +9,6 @@ import (
 // Nothing can hold a fault between its two steps, so this races. On an idle machine a miss takes a few hundred rounds.
 func TestAStoreBesideAnotherThreadsFaultIsReadAndSynced(t *testing.T) {
 	t.Parallel()
-	if os.Geteuid() != 0 {
-		t.Skip("the mount must open files by handle")
-	}
 	program := filepath.Join(t.TempDir(), "program")
 	shell(t, `cc -O1 -pthread -D_GNU_SOURCE -DSECONDS=3 -DLEAST_STORES=0 -o "$1" ../../cases/programs/shared-fault.c`, program)
 	c := smallCluster(t)

@@ -53,9 +53,6 @@ func (f *openFile) takeUnlessAmbiguous(r *request, w vfs.Write, take func() erro
 		}
 	}
 	r.fs.client.Between(r.inode, 0) // it is its call's first part
-	if f.IsUnwritten(r.ctx, w.Offset, w.Offset+uint64(len(w.Data))) {
-		return f.record.Write(r.ctx, w, take) // a hole, as where nodes fill a file in parts
-	}
 	return cmp.Or(f.record.Extend(r.ctx), err)
 }
 

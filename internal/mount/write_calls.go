@@ -22,8 +22,6 @@ const (
 )
 
 const (
-	// Where the end of a call has to be guessed, it is taken to be this long after a full part.
-	fullPartSilence = 2 * time.Second
 	// procPatience is how long /proc may take to say whether a call is over, before a probe is tried as well.
 	procPatience = 250 * time.Millisecond
 	// maxProbes bounds the threads that wait for files' locks.
@@ -35,7 +33,7 @@ const (
 //
 // The kernel counts each thread's finished write calls in /proc. The count is read while a part is in hand.
 // Parts with one count are of one call, and that call has returned once the count has moved.
-// But io_uring, aio and splice are not counted, and /proc does not show every caller. Those take a probe.
+// But io_uring, aio and splice are not counted. Those take a probe, or where that cannot get to the file, a look at the thread's stack.
 func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, length int) *client.Call {
 	if f.direct && length < maxPartPages && !in.IsCopy() {
 		return nil
@@ -54,7 +52,7 @@ func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, leng
 			now, _, blocked := writer.BlockedIn()
 			return blocked && now.Number != in.Number // another thread has its number
 		}
-		return !fs.probe(f) && (short || f.parts.silence() > fullPartSilence)
+		return !fs.probe(f) && writer.IsOutsideFUSE()
 	}
 	return &client.Call{Thread: uint32(writer), Serial: count, Stepwise: err == nil && in.IsCopy(), CutShort: cutShort,
 		Returned: unlessStuck(returned, func() { fs.probe(f) })}
@@ -99,25 +97,4 @@ func (fs *filesystem) probe(f *openFile) (works bool) {
 		}()
 	}
 	return !f.unreachable.Load()
-}
-
-// A partClock knows for how long a writer has sent no part. The time that we take over one does not count.
-type partClock struct {
-	inHand   atomic.Int32
-	answered atomic.Pointer[time.Time]
-}
-
-func (c *partClock) begin() { c.inHand.Add(1) }
-
-func (c *partClock) end() {
-	c.answered.Store(new(time.Now()))
-	c.inHand.Add(-1)
-}
-
-// silence must not be called before a part has begun.
-func (c *partClock) silence() time.Duration {
-	if c.inHand.Load() > 0 {
-		return 0
-	}
-	return time.Since(*c.answered.Load())
 }

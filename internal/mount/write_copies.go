@@ -10,14 +10,10 @@ import (
 )
 
 // The kernel makes a sendfile(2) or a copy_file_range(2) in steps, whose requests are those of so many writes.
-// The mount follows a copy where /proc does not show it, and where it must be synced at its last step.
-
-// announced marks the serial of a copy_file_range(2), which is never a count of writes.
-const announced = 1 << 63
+// The mount follows a copy so that it can be synced at its last step, and not at each.
 
 // A copyCall is a copy that has steps to come. Only its own thread's requests use it.
 type copyCall struct {
-	serial    uint64
 	next, end uint64 // offsets in the target
 	// fsyncFollows says that the kernel will sync the latest step, though only the whole call needs that.
 	fsyncFollows bool
@@ -25,7 +21,7 @@ type copyCall struct {
 
 // CopyFileRange only takes note. After EOPNOTSUPP the kernel makes the copy itself, and unlike after ENOSYS it still announces the next.
 func (fs *filesystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	fs.files.get(in.FhOut).copies.Store(proc.Thread(in.Pid), copyCall{serial: announced | in.Unique, next: in.OffOut, end: in.OffOut + in.Len})
+	fs.files.get(in.FhOut).copies.Store(proc.Thread(in.Pid), copyCall{next: in.OffOut, end: in.OffOut + in.Len})
 	return 0, fuse.Status(syscall.EOPNOTSUPP)
 }
 
@@ -36,19 +32,14 @@ func (f *openFile) takeCopy(thread proc.Thread) copyCall {
 	return c
 }
 
-// followCopy returns what is left of the part's copy, if it belongs to one. If /proc does not show that call, it sets the part's.
-func (fs *filesystem) followCopy(r *request, f *openFile, call proc.Call, part *client.Part) (rest copyCall, goesOn bool) {
-	c := f.takeCopy(r.thread())
-	if c.end == 0 || c.next != part.Offset || call.Number >= 0 && !call.IsCopy() {
+// followCopy returns what is left of the part's copy, if it belongs to one.
+func (f *openFile) followCopy(thread proc.Thread, call proc.Call, part *client.Part) (rest copyCall, goesOn bool) {
+	c := f.takeCopy(thread)
+	if c.end == 0 || c.next != part.Offset || !call.IsCopy() {
 		return c, false
 	}
 	c.next += uint64(len(part.Data))
-	goesOn = c.next < c.end
-	if call.Number < 0 {
-		part.Call = &client.Call{Thread: uint32(r.thread()), Serial: c.serial, Stepwise: true, CutShort: fs.device.Severed,
-			Returned: func() bool { return !goesOn || f.parts.silence() > fullPartSilence }} // a signal ends it unannounced
-	}
-	return c, goesOn
+	return c, c.next < c.end
 }
 
 // isAmidCopy reports whether an FSYNC is the kernel's own, after a step that is not its call's last.

@@ -17,7 +17,7 @@ import (
 // No FSYNC follows it, and if one part fails the kernel reports the earlier ones as written. So no part may be answered before it
 // is published, and yet the call must be published whole. Its first part therefore fetches the rest from the caller's memory,
 // and the later ones have nothing left to do. Where that memory cannot be found, as with io_uring, a part that
-// may have others behind it is refused, before any of its call has been taken.
+// may have others behind it is refused, before any of its call has been taken. A splice(2) is not promised whole, so each of its parts is published.
 type syncedCall struct {
 	mu      sync.Mutex
 	next    partID
@@ -25,9 +25,9 @@ type syncedCall struct {
 	arrived uint64 // of its bytes; 0 between calls
 	taken   uint64 // into the draft
 	seeks   bool   // the call goes by the open file's offset
-	mending atomic.Bool
-	seeking sync.Mutex // keeps one mender from undoing the writes that follow another
-	givenUp bool       // while it was being published, so the kernel has not moved the offset at all
+
+	lag     atomic.Pointer[lag] // see write_killed.go
+	mending sync.Mutex
 }
 
 // A partID tells a part from those of other calls.
@@ -48,12 +48,6 @@ func (s *syncedCall) isUnderWay() bool {
 	return s.arrived > 0
 }
 
-func (s *syncedCall) giveUp(call proc.Call) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.givenUp = call.Number == unix.SYS_WRITE || call.Number == unix.SYS_WRITEV
-}
-
 // takeWhole puts the part in the draft, with all that is seen to follow it, unless it is there already.
 // If it is to be synced, what was taken counts as a whole call.
 func (fs *filesystem) takeWhole(r *request, f *openFile, call proc.Call, part client.Part, synced bool) (err error) {
@@ -69,14 +63,14 @@ func (fs *filesystem) takeWhole(r *request, f *openFile, call proc.Call, part cl
 		if s.next != id || !call.IsCounted() { // or else it is in the middle of a call whose buffers could not be read
 			s.write = r.thread().VectoredWrite(call, uint64(r.inode), part.Offset, part.Append)
 		}
-		s.next, s.arrived, s.taken, s.givenUp = id, 0, 0, false
+		s.next, s.arrived, s.taken = id, 0, 0
 		s.seeks = !call.NamesOffset() && !part.Append
 	}
 	from, length := s.arrived, uint64(len(part.Data))
 	s.arrived, s.next.offset = from+length, s.next.offset+length
 	if s.taken < s.arrived {
 		part.Data, part.Offset = part.Data[s.taken-from:], part.Offset+s.taken-from
-		if synced && part.Call != nil && s.write.Length() == 0 {
+		if synced && part.Call != nil && s.write.Length() == 0 && call.Number != unix.SYS_SPLICE {
 			s.arrived = 0
 			return syscall.EOPNOTSUPP
 		}
@@ -139,68 +133,4 @@ func (f *openFile) takeFetched(r *request, part client.Part) error {
 		return f.Abandon(err)
 	}
 	return err
-}
-
-// checkOffset refuses a write that the kernel has put inside a killed call, by an offset that counts only the parts which it sent.
-// The refusal leaves that offset alone, so it can be mended before the caller tries again.
-func (fs *filesystem) checkOffset(r *request, f *openFile, call proc.Call, part *client.Part) error {
-	s := &f.synced
-	s.mu.Lock()
-	next, left, lags := s.next, s.left(), s.seeks && s.arrived > 0 && s.taken > s.arrived
-	s.mu.Unlock()
-	if !lags || part.Append || part.Offset != left || call.NamesOffset() || !fs.countHasMoved(next.thread, next.serial) && r.thread() == next.thread {
-		return nil
-	}
-	if !s.mending.Swap(true) {
-		go func() {
-			defer s.mending.Store(false)
-			fs.mendOffset(f)
-		}()
-	}
-	time.Sleep(time.Millisecond) // the caller holds the offset's lock, which goes to the mender next
-	return syscall.EINTR
-}
-
-// left returns where the kernel has left the open file's offset. It needs mu.
-func (s *syncedCall) left() uint64 {
-	if s.givenUp {
-		return s.next.offset - s.arrived
-	}
-	return s.next.offset
-}
-
-// mendOffset is for that, and for a close, as by a process that was killed in a call which was fetched whole. The kernel has moved the open file's
-// offset only by the parts that it sent, so whoever shares that would write into the middle of the call.
-func (fs *filesystem) mendOffset(f *openFile) {
-	s := &f.synced
-	if !s.mu.TryLock() { // a call is under way
-		return
-	}
-	next, unsent := s.next, s.taken-min(s.taken, s.arrived)
-	underWay, left := s.arrived > 0, s.left()
-	s.mu.Unlock()
-	if !underWay || unsent == 0 || !fs.countHasMoved(next.thread, next.serial) {
-		return
-	}
-	for d := range proc.AllDescriptors() {
-		if d.File != (proc.File{Device: fs.number, Inode: uint64(f.Inode())}) {
-			continue
-		}
-		fs.borrow(d, func(fd int, handle *client.Handle) {
-			if handle != f.Handle {
-				return
-			}
-			s.seeking.Lock()
-			defer s.seeking.Unlock()
-			if at, err := unix.Seek(fd, 0, unix.SEEK_CUR); err == nil && uint64(at) == left {
-				_, _ = unix.Seek(fd, int64(next.offset+unsent), unix.SEEK_SET) // the kernel let the call reach that far
-			}
-		})
-	}
-	if s.mu.TryLock() {
-		defer s.mu.Unlock()
-		if s.next == next {
-			s.arrived = 0
-		}
-	}
 }

@@ -33,16 +33,11 @@ func Folded(a *api.Attr) (mode, gid uint32) {
 }
 
 // ChmodFolded refuses a mode that would take away rights which its sender was not shown, unless it plainly shuts out all but the owner.
-// One that ends the copy of a new file may do so too, unless it could be "chmod +x" or "chmod u-w" of the mode that was shown.
-func ChmodFolded(a *api.Attr, permissions uint32, endsCopy bool) error {
-	const shared, execute = syscall.S_IRWXG | syscall.S_IRWXO, 0o111
+func ChmodFolded(a *api.Attr, permissions uint32) error {
+	const shared = syscall.S_IRWXG | syscall.S_IRWXO
 	shown, gid := Folded(a)
 	if mayGrantGroup(a, permissions, gid) {
 		return syscall.EPERM
-	}
-	changed := (shown ^ permissions) & 0o777
-	if isEdit := changed != 0 && changed&^(syscall.S_IRWXU|permissions&execute) == 0; endsCopy && !isEdit {
-		return nil
 	}
 	return allow(a.Mode&^shown&^permissions == 0 || permissions&shared == 0 && shown&shared != 0, syscall.EPERM)
 }

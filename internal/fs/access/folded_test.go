@@ -24,8 +24,8 @@ func TestAModeThatIsSentBackDropsNoRightUnseen(t *testing.T) {
 		{beside, 0o660, 0o640, 0o600, nil},
 	} {
 		a := &api.Attr{Mode: c.mode, UID: 2000, GID: 100, ACL: c.list}
-		if shown, _ := Folded(a); shown != c.shown || ChmodFolded(a, c.sent, false) != c.want {
-			t.Errorf("%o shows as %o, and chmod %o gives %v", c.mode, shown, c.sent, ChmodFolded(a, c.sent, false))
+		if shown, _ := Folded(a); shown != c.shown || ChmodFolded(a, c.sent) != c.want {
+			t.Errorf("%o shows as %o, and chmod %o gives %v", c.mode, shown, c.sent, ChmodFolded(a, c.sent))
 		}
 	}
 }
@@ -48,10 +48,11 @@ func TestALinkForAnUnknownUserNeedsTheRightOfEachWriter(t *testing.T) {
 	}
 }
 
-func TestACopyMayNarrowTheMaskUnlessItLooksLikeAnEdit(t *testing.T) {
+func TestNoChmodNarrowsTheMaskUnlessItShutsOutAllButTheOwner(t *testing.T) {
 	a := &api.Attr{Mode: 0o660, UID: 2000, GID: 100, ACL: acl.Encode(entry(acl.User, 2001, 6), entry(acl.OwningGroup, 0, 4))}
-	for sent, want := range map[uint32]error{0o640: nil, 0o644: nil, 0o444: nil, 0o770: nil, 0o440: syscall.EPERM, 0o740: syscall.EPERM, 0o751: syscall.EPERM} {
-		if err := ChmodFolded(a, sent, true); err != want {
+	for sent, want := range map[uint32]error{0o600: nil, 0o770: nil, 0o640: syscall.EPERM, 0o644: syscall.EPERM, 0o444: syscall.EPERM,
+		0o440: syscall.EPERM, 0o740: syscall.EPERM, 0o751: syscall.EPERM} {
+		if err := ChmodFolded(a, sent); err != want {
 			t.Errorf("chmod %o gives %v", sent, err)
 		}
 	}
@@ -70,10 +71,8 @@ func TestAMemberOfTheShownGroupCannotGrantTheRealOne(t *testing.T) {
 		{dir | 0o2770, 400, nil},
 		{file | 0o770, 300, nil},
 	} {
-		for _, endsCopy := range []bool{false, true} {
-			if err := ChmodFolded(&api.Attr{Mode: c.mode, UID: 2000, GID: c.gid, ACL: list}, 0o2770, endsCopy); err != c.want {
-				t.Errorf("chmod 2770 of %o in group %d gives %v", c.mode, c.gid, err)
-			}
+		if err := ChmodFolded(&api.Attr{Mode: c.mode, UID: 2000, GID: c.gid, ACL: list}, 0o2770); err != c.want {
+			t.Errorf("chmod 2770 of %o in group %d gives %v", c.mode, c.gid, err)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 var mountFlags = map[string]uintptr{
 	"ro": unix.MS_RDONLY, "nosuid": unix.MS_NOSUID, "nodev": unix.MS_NODEV, "noexec": unix.MS_NOEXEC, "noatime": unix.MS_NOATIME,
-	"nosymfollow": unix.MS_NOSYMFOLLOW, "sync": unix.MS_SYNCHRONOUS, "suid": 0, "dev": 0,
+	"nosymfollow": unix.MS_NOSYMFOLLOW, "suid": 0, "dev": 0,
 }
 
 // attach mounts a new FUSE connection, and returns its descriptor. It asks for syncs unless NoSyncs is set already.

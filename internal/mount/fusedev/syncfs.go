@@ -169,9 +169,9 @@ func mountOn(device *os.File, mountpoint, source string, words []string) error {
 	return unix.MoveMount(mount, "", unix.AT_FDCWD, mountpoint, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS)
 }
 
-// configure leaves out the words that are for the mount and not for its filesystem. "ro" is for both, and "sync" for the filesystem.
+// configure leaves out the words that are for the mount and not for its filesystem. "ro" is for both.
 func configure(context int, word string) error {
-	if _, forMount := mountFlags[word]; forMount && word != "ro" && word != "sync" {
+	if _, forMount := mountFlags[word]; forMount && word != "ro" {
 		return nil
 	}
 	if key, value, ok := strings.Cut(word, "="); ok {

@@ -49,7 +49,7 @@ type watched struct {
 	hadRun time.Duration // at its last request, or the first look
 
 	heard atomic.Bool
-	// A thread is accounted for once its call can be read. If this user may not trace it, or it works
+	// A thread is accounted for once its call can be read. If a security module hides it, or it works
 	// for io_uring and has no call to show, it must be seen in a sleep that is not for a lock, and never be heard from.
 	traced, dozed atomic.Bool
 	// suspected has such a thread taken to be in its old call, until it is known to have left. See Suspect.
@@ -61,7 +61,7 @@ type watched struct {
 func TakeCensus() *Census {
 	c := new(Census)
 	c.open, c.close = context.WithCancel(context.Background())
-	c.partial = len(threadsOf("1")) == 0 // /proc may hide other users
+	c.partial = len(threadsOf("1")) == 0 // a security module may hide other processes
 	for _, process := range processes() {
 		for _, t := range threadsOf(process) {
 			if !t.isIdle() {

@@ -20,7 +20,7 @@ type Descriptor struct {
 
 func (d Descriptor) path() string { return fmt.Sprintf("/proc/%d/fd/%d", d.pid, d.number) }
 
-// Descriptors returns none unless this user may trace the process. It asks no filesystem anything.
+// Descriptors returns none of a process that a security module hides. It asks no filesystem anything.
 func (p Process) Descriptors() (found []Descriptor) {
 	for _, name := range namesIn(fmt.Sprintf("/proc/%d/fd", p.PID)) {
 		d, stat := Descriptor{pid: int(p.PID)}, unix.Statx_t{}

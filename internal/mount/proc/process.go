@@ -36,7 +36,7 @@ func (t Thread) statField(index int) uint64 {
 // Alive is true of a process that cannot be seen.
 func (p Process) Alive() bool { return Find(p.PID) == p }
 
-// HasOpen reports whether the process has a descriptor on the file. That is unknown if this user may not look.
+// HasOpen reports whether the process has a descriptor on the file. That is unknown if a security module hides it.
 func (p Process) HasOpen(device, inode uint64) (has, known bool) {
 	dir := fmt.Sprintf("/proc/%d/fd/", p.PID)
 	descriptors, err := os.ReadDir(dir)

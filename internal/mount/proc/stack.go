@@ -2,6 +2,8 @@ package proc
 
 import (
 	"bytes"
+	"errors"
+	"os"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -11,11 +13,8 @@ import (
 // Every method is false of one that could not be read.
 type Stack []byte
 
-// ShowsStacks reports whether this process may read the stacks and system calls of all others.
-var ShowsStacks = sync.OnceValue(func() bool {
-	self := Thread(unix.Getpid())
-	return self.Has(unix.CAP_SYS_PTRACE) && Stack(self.read("stack")).has("+0x")
-})
+// ShowsStacks is false of a kernel that was built without them.
+var ShowsStacks = sync.OnceValue(func() bool { return Stack(Thread(unix.Getpid()).read("stack")).has("+0x") })
 
 // Stack is for a caller that waits for our answer. A thread has none while it runs, as it does for a moment at each signal.
 func (ts *Threads) Stack(caller Thread) Stack {
@@ -45,6 +44,20 @@ func (s Stack) HoldsParent() bool {
 // Renames reports whether a look-up is of a rename's source or target, and not of a directory on the way to those.
 func (s Stack) Renames() bool {
 	return s.has("_renameat") && !s.has("_parentat") && !s.has(" link_path_walk")
+}
+
+// Truncates reports whether a change of size was asked for through the VFS. FUSE's own, after a failed write, does not pass through that.
+func (s Stack) Truncates() bool { return s.has(" notify_change") }
+
+// IsOutsideFUSE reports whether the thread has ended, or is seen to sleep where no call of FUSE is under way.
+func (t Thread) IsOutsideFUSE() bool {
+	before := t.hasRun()
+	text, err := os.ReadFile(t.path("stack"))
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) {
+		return true
+	}
+	// The stack of a thread that runs meanwhile can come out in part.
+	return Stack(text).has("+0x") && !Stack(text).has(" fuse_") && !t.IsRunnable() && t.hasRun() == before
 }
 
 // ChecksPermission reports whether a request for attributes needs only the mode and the owners.
