@@ -13,8 +13,8 @@ import (
 	"testing"
 )
 
-// Program returns the path of the paddock program, which is built on first use: as
-// bin/paddock-test, or with the race detector, if the test has it, as bin/paddock-race.
+// Program returns the path of the paddock program. Unless PADDOCK_UNDER_TEST names one, it is built on first
+// use: as bin/paddock-test, or with the race detector, if the test has it, as bin/paddock-race.
 func Program(t testing.TB) string {
 	t.Helper()
 	path, err := build()
@@ -25,6 +25,9 @@ func Program(t testing.TB) string {
 }
 
 var build = sync.OnceValues(func() (string, error) {
+	if program := os.Getenv("PADDOCK_UNDER_TEST"); program != "" {
+		return program, nil
+	}
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", err
