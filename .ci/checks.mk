@@ -14,8 +14,9 @@ CLUSTERS := $(call packages_with,lab/clustertest)
 
 # Real time. These steps run real processes, and judge them by real leases.
 
-SLOWEST = $(addprefix real/,$(shell grep '^[a-z]' .ci/slowest))
-REAL_TESTS = $(SLOWEST) $(filter-out $(SLOWEST),$(addprefix real/,$(call functions,(Test|Fuzz)\w*,$(CLUSTERS))))
+CLUSTER_TESTS := $(call functions,(Test|Fuzz)\w*,$(CLUSTERS))
+SLOWEST := $(foreach test,$(shell grep '^[a-z]' .ci/slowest),$(filter $(test),$(CLUSTER_TESTS)))
+REAL_TESTS = $(addprefix real/,$(SLOWEST) $(filter-out $(SLOWEST),$(CLUSTER_TESTS)))
 QUICK_CASES = $(addprefix case/,$(shell grep '^[a-z]' cases/quick))
 KERNEL_CASES = $(addprefix linux-6.1/,$(shell grep '^[a-z]' cases/quick-on-6.1))
 REAL_CHECKS = $(KERNEL_CASES) apart/demo apart/hosts
@@ -53,7 +54,7 @@ linux-6.1/%: $(call unless_built,build bin/linux-6.1.deb)
 # Virtual time, and whatever else no clock judges.
 
 # Packages on virtual time run twice, since the race detector keeps them to one thread: see internal/lab/bubble.
-HEAVIEST = internal/lab/sim/sabotage internal/lab/sim internal/store
+HEAVIEST = internal/lab/sim/sabotage internal/lab/sim internal/client internal/store internal/meta/check
 VIRTUAL_TESTS = $(addprefix race/,$(HEAVIEST) $(filter-out $(HEAVIEST) $(CLUSTERS),$(PACKAGES))) \
 	$(addprefix plain/,$(call packages_with,bubble.Main))
 SIMULATIONS = $(addprefix sim/,fixed fresh rebuilds replicas fences rollbacks backups holds features)
