@@ -17,16 +17,20 @@ include .ci/checks.mk
 # prepare TARGETS: lints and builds, all at once, and forgets the logs of the last run.
 prepare = rm -rf out/logs && $(MAKE) --no-print-directory --jobs lint bin/paddock-race $(TEST_PROGRAMS) $(1)
 
+# tortures TARGETS: makes them with four cores for each.
+tortures = $(MAKE) --no-print-directory --keep-going --jobs $$((($$(nproc) + 3) / 4)) BUILT=1 $(1)
+
 # The linters, and every test in Go.
 test: tools fuse
 	@$(call prepare)
 	@.ci/lanes "$(REAL_TESTS)" "$(VIRTUAL_TESTS)"
+	@$(call tortures,$(TORTURE_TESTS))
 
-# Those, and the longer checks. The torture has the machine to itself.
+# Those, and the longer checks.
 check: tools emulator fuse
 	@$(call prepare,build bin/sim.test bin/linux-6.1.deb)
 	@.ci/lanes "$(REAL_CHECKS) $(REAL_TESTS) $(QUICK_CASES)" "$(VIRTUAL_TESTS) $(SIMULATIONS) model $(FUZZERS)"
-	@$(MAKE) --no-print-directory BUILT=1 torture
+	@$(call tortures,torture $(TORTURE_TESTS))
 
 sim: $(SIMULATIONS)
 fuzz: $(FUZZERS)

@@ -14,11 +14,13 @@ CLUSTERS := $(call packages_with,lab/clustertest)
 
 # Real time. These steps run real processes, and judge them by real leases.
 
-CLUSTER_TESTS := $(call functions,(Test|Fuzz)\w*,$(CLUSTERS))
+# A torture's load keeps four cores busy, so these wait until both lanes have ended.
+TORTURE_TESTS := $(addprefix real/,$(call functions,Test\w*,internal/lab/torture))
+CLUSTER_TESTS := $(call functions,(Test|Fuzz)\w*,$(filter-out internal/lab/torture,$(CLUSTERS)))
 SLOWEST := $(foreach test,$(shell grep '^[a-z]' .ci/slowest),$(filter $(test),$(CLUSTER_TESTS)))
 REAL_TESTS = $(addprefix real/,$(SLOWEST) $(filter-out $(SLOWEST),$(CLUSTER_TESTS)))
 QUICK_CASES = $(addprefix case/,$(shell grep '^[a-z]' cases/quick))
-KERNEL_CASES = $(addprefix linux-6.1/,$(shell grep '^[a-z]' cases/quick-on-6.1))
+KERNEL_CASES = $(addprefix linux-6.1/,$(shell grep '^[a-z]' cases/emulated))
 REAL_CHECKS = $(KERNEL_CASES) apart/demo apart/hosts
 
 # A new mount namespace copies the mounts of the old, and a copy keeps a mount alive. So no step makes one where another's can be copied.
@@ -95,7 +97,7 @@ fuzz/%:
 TORTURE_TIME ?= 1m
 torture: fuse $(call unless_built,build)
 	@rm -rf --one-file-system out/torture
-	$(STEP) bin/paddock torture --dir out/torture --duration $(TORTURE_TIME)
+	$(STEP) $(APART) bin/paddock torture --dir out/torture --duration $(TORTURE_TIME)
 	@rm -rf --one-file-system out/torture
 
 lint:
