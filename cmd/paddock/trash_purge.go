@@ -32,6 +32,9 @@ It names what it has to leave, and then exits with 1. If it is interrupted, run 
 }
 
 func purgeTrash(ctx context.Context, given string) error {
+	if given == "" { // a script with an unset variable must not purge its working directory
+		return usagef("PATH is empty")
+	}
 	// What the trash holds does not decide where a link leads, or a second run could purge another place than the first.
 	path, _, err := findTrash(ctx, given, func(context.Context, string, bool) (bool, error) { return !strings.HasSuffix(given, "/"), nil })
 	if err != nil {

@@ -32,6 +32,7 @@ func TestTheTrashRefusesOtherUsersOtherEpochsAndFencedOnes(t *testing.T) {
 			"restore when fenced":       {restore(fenced, fenced.change(), "plate"), paddock.ErrFenced},
 			"restore to a path":         {restore(vandal, vandal.change(), "../plate"), syscall.EINVAL},
 			"restore from over the top": {restore(vandal, vandal.change(), "plate", plate), syscall.ENOENT},
+			"purge when fenced":         {errorOf(call(fenced, api.Purge, api.PurgeRequest{Change: fenced.change(), Dir: paddock.Root, Entries: []api.TrashName{plate}})), paddock.ErrFenced},
 			"turn off as another user":  {turnOff(vandal, asUser()), syscall.EPERM},
 			"turn off when fenced":      {turnOff(fenced, fenced.change()), paddock.ErrFenced},
 			"list a file":               {errorOf(call(vandal, api.ListTrash, api.ListTrashRequest{Dir: paddock.Root, Via: []api.TrashName{plate}})), syscall.ENOTDIR},
