@@ -60,6 +60,7 @@
 //	attempts.go         how such a thread is given up on, if it needs a lock that the request's caller holds
 //	page_futexes.go     waking those who wait in a shared map
 //	page_longreads.go   one state for a read of many requests
+//	page_splices.go     the same for a sendfile(2), which ends early if its source changes
 //	page_followed.go    the sizes of files that are open for reading and have no delegation
 //	page_stores.go      what has been stored to maps is fetched before a rename, a syncfs or a stop
 //	page_targets.go     a read into a memory map is not lost when that map's pages are dropped

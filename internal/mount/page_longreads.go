@@ -23,6 +23,7 @@ const rereadStepBytes, rereadBytes = 4 << 20, 32 << 20
 
 type longReads struct {
 	latest *lru.Cache[proc.Thread, readPart]
+	steps  *lru.Cache[proc.Thread, copyStep]
 	memory *semaphore.Weighted // for calls that are being read again
 }
 
@@ -37,18 +38,19 @@ type readPart struct {
 
 func newLongReads() longReads {
 	latest, _ := lru.New[proc.Thread, readPart](readersKept) // fails only for a size below 1
-	return longReads{latest, semaphore.NewWeighted(rereadBytes)}
+	steps, _ := lru.New[proc.Thread, copyStep](readersKept)
+	return longReads{latest, steps, semaphore.NewWeighted(rereadBytes)}
 }
 
 // readInOneState is readDirect for a request that may be a part of its call.
 func (fs *filesystem) readInOneState(r *request, f *openFile, into []byte, offset uint64) (n int, err error) {
 	last, _ := fs.longReads.latest.Peek(r.thread())
-	part := readPart{file: f, end: offset + uint64(len(into)), state: f.ReadState(uint32(r.thread()))}
+	part := readPart{file: f, state: f.ReadState(uint32(r.thread()))}
 	n, err = fs.readDirect(r, f, into, offset)
 	if err == nil && last.file == f && last.end == offset && (last.storedTo != 0 || !last.state.LastedUntil(f.ReadState(uint32(r.thread())))) {
 		n, part.storedTo, err = fs.mendRead(r, last, into, n)
 	}
-	if err == nil && n == len(into) && n >= maxPartPages {
+	if part.end = offset + uint64(n); err == nil && n > 0 && len(into) >= maxPartPages { // a copy goes on even after a short part
 		fs.longReads.latest.Add(r.thread(), part)
 	} else if last.file != nil {
 		fs.longReads.latest.Remove(r.thread())
@@ -64,6 +66,9 @@ func (fs *filesystem) mendRead(r *request, last readPart, into []byte, n int) (_
 	call, err := fs.callIn(r)
 	if err != nil {
 		return 0, 0, err
+	}
+	if start, seen := r.thread().SplicesFrom(call, uint64(r.inode)); seen && start < last.end {
+		return 0, 0, errSourceChanged
 	}
 	read, seen := r.thread().Read(call, uint64(r.inode))
 	if !seen || read.Start >= last.end {

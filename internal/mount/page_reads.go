@@ -108,6 +108,8 @@ func (fs *filesystem) settleFor(r *request, f *openFile) (uint64, error) {
 			now, err := fs.threads.Reads(reader)
 			return err != nil || now != count
 		}, func() {}))
+	} else if hidden == nil && call.IsCopy() {
+		err = fs.beginCopyStep(r, f, call, count)
 	}
 	if err != nil {
 		return 0, err

@@ -87,12 +87,9 @@ func (t Thread) readsFrom(call Call, inode uint64) (offset uint64, ok bool) {
 // SendfileLength returns how many bytes a sendfile(2) will copy unless it is interrupted, or 0 if that cannot be seen.
 func (t Thread) SendfileLength(call Call) uint64 {
 	source, at, count := uint32(call.Args[1]), call.Args[2], call.Args[3]
-	from, _ := strconv.ParseUint(field(t.fdinfo(source), "pos"), 10, 64)
-	if given := make([]byte, 8); at != 0 {
-		if !t.readMemory(at, given) {
-			return 0
-		}
-		from = binary.NativeEndian.Uint64(given)
+	from, seen := t.startOfCopy(t.fdinfo(source), at)
+	if !seen {
+		return 0
 	}
 	var held unix.Statx_t // which stays empty after a failure
 	_ = unix.Statx(unix.AT_FDCWD, t.path(fmt.Sprint("fd/", source)), unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &held)
