@@ -10,6 +10,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 )
 
 // A transaction that spans partitions is coordinated by the leader of its home.
@@ -66,7 +67,7 @@ func (l *leader) coordinate(ctx context.Context, request commitRequest, entered 
 	var o obstacle
 	refusers, err := l.prepareAll(preparing, id, request)
 	if err == nil {
-		entry, o, err = l.admit(preparing, home, request.Ticket, host.Writes(nil).Append(string(id.key(id.Home, decidedTable)), encode(&d)))
+		entry, o, err = l.admit(preparing, home, request.Ticket, raftlog.Writes(nil).Append(string(id.key(id.Home, decidedTable)), encode(&d)))
 	}
 	if err == nil {
 		return l.awaitEntry(ctx, entry, func() {
@@ -148,7 +149,7 @@ func (l *leader) abort(id txID, d decision) {
 // conclude takes a committed transaction through its last two steps. If the term ends first, the next one will.
 func (l *leader) conclude(id txID, d decision) {
 	if l.tell(l.ctx, id, d, true) == nil {
-		l.term.Write(host.Writes(nil).Append(string(id.key(id.Home, decidedTable)), nil))
+		l.term.Write(raftlog.Writes(nil).Append(string(id.key(id.Home, decidedTable)), nil))
 	}
 }
 

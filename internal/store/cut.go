@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -63,7 +64,7 @@ func RestoredBackup(tx kv.Tx) (backup uint64) {
 }
 
 // Roster returns the newest list of the metadata servers that this one has heard of.
-func (s *Store) Roster(ctx context.Context) (*host.Roster, error) { return s.host.Roster(ctx) }
+func (s *Store) Roster(ctx context.Context) (*roster.Roster, error) { return s.host.Roster(ctx) }
 
 func (s *Store) serveCuts() {
 	partitionOf := func(r *cutRequest) paddock.Partition { return r.Partition }

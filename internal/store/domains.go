@@ -3,11 +3,11 @@ package store
 import (
 	"context"
 
-	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 // separated keeps each partition's replicas in different failure domains, as far as it can.
-func (s *Store) separated(r *host.Roster) *host.Roster {
+func (s *Store) separated(r *roster.Roster) *roster.Roster {
 	if s.config.DomainOf == nil {
 		return r
 	}
@@ -15,7 +15,7 @@ func (s *Store) separated(r *host.Roster) *host.Roster {
 }
 
 // rosterWith is Roster.With, with regard to failure domains.
-func (s *Store) rosterWith(r *host.Roster, server host.Server) (*host.Roster, error) {
+func (s *Store) rosterWith(r *roster.Roster, server roster.Server) (*roster.Roster, error) {
 	next, err := r.With(server)
 	if err != nil {
 		return nil, err
@@ -33,7 +33,7 @@ func (s *Store) separateReplicas(ctx context.Context, status *Status) {
 	if err != nil || s.separated(present) == present {
 		return
 	}
-	err = s.changeRoster(ctx, func(r *host.Roster) (*host.Roster, error) { return s.separated(r), nil })
+	err = s.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return s.separated(r), nil })
 	if err == nil {
 		s.config.Log.Info("some replicas share a failure domain, and will be moved apart")
 	}

@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 // canAllTakeReplicas reports whether every server that could be given a replica is fit for one.
@@ -26,7 +26,7 @@ func unfitServer(status *Status) string {
 }
 
 // unheardServer names a server of r that the status lacks, if there is any.
-func unheardServer(r *host.Roster, status *Status) string {
+func unheardServer(r *roster.Roster, status *Status) string {
 	for _, server := range r.Servers {
 		if !server.Removed && !slices.ContainsFunc(status.Members, func(m MemberStatus) bool { return m.Name == server.Name }) {
 			return server.Name + " has yet to answer"
@@ -37,7 +37,7 @@ func unheardServer(r *host.Roster, status *Status) string {
 
 // grown returns the next roster if partitions are due more replicas, and otherwise r. More must not fill a disk, nor make a failure domain vital.
 // If they are due more than it gives them, it says why.
-func (s *Store) grown(r *host.Roster, status *Status) (_ *host.Roster, heldUp string) {
+func (s *Store) grown(r *roster.Roster, status *Status) (_ *roster.Roster, heldUp string) {
 	growths := r.Growths()
 	if !s.config.ReplicasGrow || len(growths) == 0 {
 		return r, ""
@@ -47,7 +47,7 @@ func (s *Store) grown(r *host.Roster, status *Status) (_ *host.Roster, heldUp st
 	}
 	for _, next := range growths {
 		next = s.separated(next)
-		if name := next.Overfills(status); name != "" {
+		if name := status.OverfilledBy(next); name != "" {
 			heldUp = name + " lacks room for twice the metadata that it would be given"
 		} else if s.config.DomainOf != nil && next.Endangers(s.separated(r), s.config.DomainOf) {
 			heldUp = "one failure domain would have a majority of them; add a metadata server in another"
@@ -59,13 +59,13 @@ func (s *Store) grown(r *host.Roster, status *Status) (_ *host.Roster, heldUp st
 }
 
 // sparing is the roster that a drain starts from. Of an even number of replicas one failure domain may have half, and then fewer are safer.
-func (s *Store) sparing(r *host.Roster, name string) *host.Roster {
+func (s *Store) sparing(r *roster.Roster, name string) *roster.Roster {
 	spared := r.Sparing(name, s.config.Replicas)
 	if spared == r || s.config.DomainOf == nil {
 		return spared
 	}
 	for sized := spared; sized.Replicas() >= max(s.config.Replicas, 3); sized = sized.Thinned() {
-		if next, err := s.rosterWith(sized, host.Server{Name: name, Draining: true}); err == nil && !next.Endangers(r, s.config.DomainOf) {
+		if next, err := s.rosterWith(sized, roster.Server{Name: name, Draining: true}); err == nil && !next.Endangers(r, s.config.DomainOf) {
 			return sized
 		}
 	}
@@ -74,14 +74,14 @@ func (s *Store) sparing(r *host.Roster, name string) *host.Roster {
 
 // growReplicas runs at each roll call, and not when a server is added, since that may never answer. If it fails, the next roll call tries again.
 func (s *Store) growReplicas(ctx context.Context, status *Status) {
-	grow := func(r *host.Roster) *host.Roster {
+	grow := func(r *roster.Roster) *roster.Roster {
 		next, _ := s.grown(r, status)
 		return next
 	}
 	if present, err := s.host.Roster(ctx); err != nil || grow(present) == present {
 		return
 	}
-	err := s.changeRoster(ctx, func(r *host.Roster) (*host.Roster, error) { return grow(r), nil })
+	err := s.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return grow(r), nil })
 	if err == nil {
 		s.config.Log.Info("each partition will be given more replicas, so that any minority of the metadata servers may be lost")
 	}
@@ -89,15 +89,15 @@ func (s *Store) growReplicas(ctx context.Context, status *Status) {
 
 // status counts the replicas that are owed among those that have yet to move.
 func (s *Store) status(ctx context.Context) (*Status, error) {
-	roster, err := s.host.Roster(ctx) // first, or both could miss a growth that came between them
+	r, err := s.host.Roster(ctx) // first, or both could miss a growth that came between them
 	if err != nil {
 		return nil, err
 	}
 	status, err := s.host.Status(ctx)
 	if err == nil {
-		var next *host.Roster
-		next, status.GrowthHeldUp = s.grown(roster, status)
-		status.Moves += (next.Replicas() - roster.Replicas()) * len(status.Partitions)
+		var next *roster.Roster
+		next, status.GrowthHeldUp = s.grown(r, status)
+		status.Moves += (next.Replicas() - r.Replicas()) * len(status.Partitions)
 	}
 	return status, err
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 )
 
 // A leader decides one partition's transactions for one term.
@@ -39,7 +40,7 @@ type leader struct {
 	// due has, in their order, the uncommitted entries that have a deadline, and perhaps some earlier ones.
 	due []dueEntry
 	// writes and resolved are scratch.
-	writes   host.Writes
+	writes   raftlog.Writes
 	resolved []pair
 }
 
@@ -167,7 +168,7 @@ func (l *leader) awaitEntry(ctx context.Context, entry *host.Entry, then func())
 }
 
 // admit puts the part's changes in the log, along with some of the store's own, if its compares hold.
-func (l *leader) admit(ctx context.Context, p *part, place ticket, own host.Writes) (entry *host.Entry, o obstacle, err error) {
+func (l *leader) admit(ctx context.Context, p *part, place ticket, own raftlog.Writes) (entry *host.Entry, o obstacle, err error) {
 	if l.term.Throttle(ctx); ctx.Err() != nil {
 		return nil, obstacle{}, paddock.Interrupted(ctx)
 	}
@@ -226,7 +227,7 @@ func (l *leader) coldCounters(changes []change) (cold []pair) {
 }
 
 // write gives changes to the log and the window. It needs withCounters.
-func (l *leader) write(changes []change, own host.Writes) (*host.Entry, error) {
+func (l *leader) write(changes []change, own raftlog.Writes) (*host.Entry, error) {
 	l.writes, l.resolved = append(l.writes[:0], own...), l.resolve(l.resolved[:0], changes)
 	defer clear(l.resolved)
 	for _, p := range l.resolved {

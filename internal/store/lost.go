@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -43,8 +43,8 @@ func (s *Store) setLost(ctx context.Context, name string, lost bool, status *Sta
 	if present, err := s.host.Roster(ctx); err != nil || lost && mayDrain(name, present.Replicas(), status) != nil {
 		return
 	}
-	err := s.changeRoster(ctx, func(r *host.Roster) (*host.Roster, error) {
-		at := slices.IndexFunc(r.Servers, func(s host.Server) bool { return s.Name == name })
+	err := s.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) {
+		at := slices.IndexFunc(r.Servers, func(s roster.Server) bool { return s.Name == name })
 		if at < 0 {
 			return r, nil // a salvage has taken the roster back in time
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 )
 
 // inquiryDelay is how long a prepared part waits to be told its outcome before it asks.
@@ -46,7 +47,7 @@ func (l *leader) prepare(ctx context.Context, request *partRequest) (*host.Entry
 	if l.term.Throttle(ctx); ctx.Err() != nil {
 		return nil, paddock.Interrupted(ctx)
 	}
-	record := host.Writes(nil).Append(string(request.ID.key(l.term.Partition, preparedTable)), encode(&request.Part))
+	record := raftlog.Writes(nil).Append(string(request.ID.key(l.term.Partition, preparedTable)), encode(&request.Part))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if _, blocked := l.obstacleTo(&request.Part, l.window.latest, request.Ticket, true); blocked {
@@ -138,7 +139,7 @@ func (l *leader) finish(h *holder, o *outcome) (entry *host.Entry, err error) {
 	}
 	err = l.withCounters(l.ctx, changes, func() (err error) {
 		if h.finishing == nil {
-			h.finishing, err = l.write(changes, host.Writes(nil).Append(string(o.ID.key(l.term.Partition, preparedTable)), nil))
+			h.finishing, err = l.write(changes, raftlog.Writes(nil).Append(string(o.ID.key(l.term.Partition, preparedTable)), nil))
 		}
 		entry = h.finishing
 		return err

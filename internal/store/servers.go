@@ -10,6 +10,7 @@ import (
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 // What operators ask of metadata servers.
@@ -53,7 +54,7 @@ func (s *Store) serveOperators() {
 	// The leader that committed the last roster may have died before it told anyone.
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) {
 		if p == paddock.Control {
-			s.changeRoster(ctx, func(r *host.Roster) (*host.Roster, error) { return r, nil })
+			s.changeRoster(ctx, func(r *roster.Roster) (*roster.Roster, error) { return r, nil })
 		}
 	})
 }
@@ -62,7 +63,7 @@ func (s *Store) serveOperators() {
 //
 // The stored roster goes back in time with its partition, and those of the servers do not. So it starts from the host's if
 // that is newer, and the first change after a salvage leaps over whatever a server that is down may have.
-func (s *Store) changeRoster(ctx context.Context, change func(*host.Roster) (*host.Roster, error)) error {
+func (s *Store) changeRoster(ctx context.Context, change func(*roster.Roster) (*roster.Roster, error)) error {
 	l := s.homeLeader(ctx, paddock.Control)
 	if l == nil {
 		return paddock.ErrNotLeader
@@ -71,7 +72,7 @@ func (s *Store) changeRoster(ctx context.Context, change func(*host.Roster) (*ho
 	if err != nil {
 		return err
 	}
-	var next *host.Roster
+	var next *roster.Roster
 	err = s.Update(context.WithValue(ctx, leaderKey{}, l), paddock.Control, func(tx kv.Tx) error {
 		stored, err := s.storedRoster(tx)
 		if err != nil {
@@ -82,7 +83,7 @@ func (s *Store) changeRoster(ctx context.Context, change func(*host.Roster) (*ho
 		if heard.Version > stored.Version || heard.Version == stored.Version && !slices.Equal(heard.Servers, stored.Servers) {
 			newest = heard
 		}
-		base := newest.Leaped(host.Generation(l.term.Number))
+		base := newest.Leaped(roster.Generation(l.term.Number))
 		if next, err = change(base); next == base {
 			next = newest
 		}
@@ -97,16 +98,16 @@ func (s *Store) changeRoster(ctx context.Context, change func(*host.Roster) (*ho
 	return err
 }
 
-func (s *Store) storedRoster(tx kv.Tx) (*host.Roster, error) {
+func (s *Store) storedRoster(tx kv.Tx) (*roster.Roster, error) {
 	value := tx.Get(rosterKey)
 	if value == nil {
 		return s.founding, nil
 	}
-	roster := new(host.Roster)
-	if _, err := roster.UnmarshalMsg(value); err != nil {
+	r := new(roster.Roster)
+	if _, err := r.UnmarshalMsg(value); err != nil {
 		return nil, fmt.Errorf("the roster: %w: %v", paddock.ErrCorrupt, err)
 	}
-	return roster, nil
+	return r, nil
 }
 
 // serveChangeServers ignores its caller's going away, so that a roster that commits is always spread.
@@ -115,12 +116,12 @@ func (l *leader) serveChangeServers(_ context.Context, c *ServerChange) (*wire.E
 	if err != nil {
 		return nil, err
 	}
-	return nil, l.store.changeRoster(l.ctx, func(r *host.Roster) (*host.Roster, error) {
-		at := slices.IndexFunc(r.Servers, func(s host.Server) bool { return s.Name == c.Name })
+	return nil, l.store.changeRoster(l.ctx, func(r *roster.Roster) (*roster.Roster, error) {
+		at := slices.IndexFunc(r.Servers, func(s roster.Server) bool { return s.Name == c.Name })
 		if at < 0 && c.Action != AddServer {
 			return nil, fmt.Errorf("there is no metadata server named %s", c.Name)
 		}
-		var was host.Server
+		var was roster.Server
 		if at >= 0 {
 			was = r.Servers[at]
 		}
@@ -137,10 +138,10 @@ func (l *leader) serveChangeServers(_ context.Context, c *ServerChange) (*wire.E
 }
 
 // apply returns the server's next entry in the roster, or the reason why that would be unsafe.
-func (c *ServerChange) apply(server host.Server, r *host.Roster, status *Status) (host.Server, error) {
+func (c *ServerChange) apply(server roster.Server, r *roster.Roster, status *Status) (roster.Server, error) {
 	switch c.Action {
 	case AddServer:
-		return host.Server{Name: c.Name, Addr: c.Addr, Renumbered: server.Renumbered}, mayAdd(c, r, status)
+		return roster.Server{Name: c.Name, Addr: c.Addr, Renumbered: server.Renumbered}, mayAdd(c, r, status)
 	case DrainServer:
 		server.Draining = true
 		return server, mayDrain(c.Name, r.Replicas(), status)
@@ -152,7 +153,7 @@ func (c *ServerChange) apply(server host.Server, r *host.Roster, status *Status)
 	return server, fmt.Errorf("action %d: %w", c.Action, paddock.ErrVersion)
 }
 
-func mayAdd(c *ServerChange, r *host.Roster, status *Status) error {
+func mayAdd(c *ServerChange, r *roster.Roster, status *Status) error {
 	for _, m := range status.Members {
 		if m.Name == c.Name && m.Up && m.Full && (m.Lost || m.Draining) {
 			return fmt.Errorf("the disk of %s is nearly full, and every partition that it held would refuse to grow; make room there first", m.Name)
@@ -179,7 +180,7 @@ func mayDrain(name string, replicas int, status *Status) error {
 	return nil
 }
 
-func mayRemove(server host.Server, status *Status) error {
+func mayRemove(server roster.Server, status *Status) error {
 	if !server.Draining && !server.Lost {
 		return fmt.Errorf("%s still has its replicas; drain it first", server.Name)
 	}

@@ -29,13 +29,14 @@ import (
 	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/disk"
 	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A Store is one server's part of the store, and its way to all the rest.
 type Store struct {
 	config   Config
-	founding *host.Roster
+	founding *roster.Roster
 	host     *host.Host
 	router   *route.Router
 
@@ -58,12 +59,12 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	config.ChunkBytes = cmp.Or(config.ChunkBytes, int(min(config.MemoryBytes/256, 1<<20)))
 	config.Grace = cmp.Or(config.Grace, DefaultGrace)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	var servers []host.Server
+	var servers []roster.Server
 	for _, m := range config.Founders {
-		servers = append(servers, host.Server{Name: m.Name, Addr: m.Addr})
+		servers = append(servers, roster.Server{Name: m.Name, Addr: m.Addr})
 	}
 	s := &Store{
-		config: config, founding: host.Found(servers, config.Partitions, config.Replicas),
+		config: config, founding: roster.Found(servers, config.Partitions, config.Replicas),
 		router: route.New(config.Pool, nil), leaders: make([]atomic.Pointer[leader], config.Partitions),
 	}
 	s.nonce.Store(xxhash.Sum64String(config.Name) << 32)

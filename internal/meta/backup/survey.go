@@ -13,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 
 // A survey is what the servers that answered have of backups.
 type survey struct {
-	roster *host.Roster
+	roster *roster.Roster
 	metas  []metaServer
 	fleet  *arena.Fleet
 	blocks []blockServer
@@ -45,7 +46,7 @@ func (m metaServer) String() string  { return m.name }
 func (b blockServer) String() string { return b.Name }
 
 func (s *survey) isMetaServer(name string) bool {
-	return slices.ContainsFunc(s.roster.Servers, func(server host.Server) bool { return server.Name == name })
+	return slices.ContainsFunc(s.roster.Servers, func(server roster.Server) bool { return server.Name == name })
 }
 
 // each calls fn with every server at once, and returns the first failure.
@@ -76,10 +77,10 @@ func (t *term) survey(ctx context.Context, backup uint64) (s *survey, err error)
 	return s, err
 }
 
-func (t *term) askMetaServers(ctx context.Context, roster *host.Roster, backup uint64) (servers []metaServer) {
+func (t *term) askMetaServers(ctx context.Context, r *roster.Roster, backup uint64) (servers []metaServer) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	for _, server := range roster.Servers {
+	for _, server := range r.Servers {
 		if !server.Removed {
 			servers = append(servers, metaServer{name: server.Name, client: t.Pool.To(server.Addr)})
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 // A saved roster has the founders' addresses, and so has the description that a server is started with. If they
@@ -20,12 +21,12 @@ import (
 const renumberedFile = "renumbered"
 
 // loadRoster returns the saved roster with the servers that have since moved, or the founding one if none was saved.
-func (n *node) loadRoster() (*Roster, error) {
-	var saved, described Roster
-	if err := load(n.disk.Log, rosterKey, &saved); err != nil || saved.Version == 0 {
+func (n *node) loadRoster() (*roster.Roster, error) {
+	var saved, described roster.Roster
+	if err := disk.Load(n.disk.Log, rosterKey, &saved); err != nil || saved.Version == 0 {
 		return n.Founding, err
 	}
-	if err := load(n.disk.Log, describedKey, &described); err != nil || slices.Equal(described.Servers, n.Founding.Servers) {
+	if err := disk.Load(n.disk.Log, describedKey, &described); err != nil || slices.Equal(described.Servers, n.Founding.Servers) {
 		return &saved, err
 	}
 	// A disk from format 1 may have no description. If none of this one's addresses was in use, it can only be the newer.
@@ -38,7 +39,7 @@ func (n *node) loadRoster() (*Roster, error) {
 			moved[i].Addr = n.Founding.Servers[i].Addr
 		}
 	}
-	if id := int(saved.idOf(n.Name)); id > len(n.Founding.Servers) && !slices.Equal(moved, saved.Servers) {
+	if id := int(saved.IDOf(n.Name)); id > len(n.Founding.Servers) && !slices.Equal(moved, saved.Servers) {
 		if self := &moved[id-1]; n.Addr != "" && self.Addr != n.Addr && !self.Removed {
 			self.Addr = n.Addr
 			self.Renumbered++
@@ -46,7 +47,7 @@ func (n *node) loadRoster() (*Roster, error) {
 	}
 	// A founder's address may be pointed at another server, so that mounts can find the filesystem.
 	for i, server := range moved {
-		isShared := func(other Server) bool {
+		isShared := func(other roster.Server) bool {
 			return other.Name != server.Name && other.Addr == server.Addr && !other.Removed
 		}
 		if slices.ContainsFunc(moved, isShared) {
@@ -56,8 +57,8 @@ func (n *node) loadRoster() (*Roster, error) {
 			server.Renumbered = saved.Servers[i].Renumbered + 1
 		}
 		if server.Renumbered != saved.Servers[i].Renumbered {
-			n.ownEntry = []Server{server}
-			if err := n.ownEntryFile().Save(encode(&Roster{Servers: n.ownEntry})); err != nil {
+			n.ownEntry = []roster.Server{server}
+			if err := n.ownEntryFile().Save(disk.Encode(&roster.Roster{Servers: n.ownEntry})); err != nil {
 				return nil, err
 			}
 		}
@@ -72,10 +73,10 @@ func (h *Host) ownEntryFile() disk.File {
 
 // loadOwnEntry ignores a file that is damaged, or was copied from a server at another address.
 func (n *node) loadOwnEntry() error {
-	var own Roster
+	var own roster.Roster
 	data, err := n.ownEntryFile().Load()
-	if err == nil && decode(data, &own) == nil {
-		n.ownEntry = slices.DeleteFunc(own.Servers, func(s Server) bool { return s.Name != n.Name || s.Addr != n.Addr })
+	if err == nil && disk.Decode(data, &own) == nil {
+		n.ownEntry = slices.DeleteFunc(own.Servers, func(s roster.Server) bool { return s.Name != n.Name || s.Addr != n.Addr })
 	}
 	return err
 }
@@ -92,50 +93,28 @@ func (n *node) tellOwnAddress() {
 	}
 }
 
-func (r *Roster) renumbered() (servers []Server) {
-	for _, s := range r.Servers {
-		if s.Renumbered > 0 && !s.Removed {
-			servers = append(servers, s)
-		}
-	}
-	return servers
-}
-
-// withAddresses returns r, or if some of those servers were renumbered later than it knows, a copy that has their addresses.
-func (r *Roster) withAddresses(servers []Server) *Roster {
-	for _, s := range servers {
-		if id := r.idOf(s.Name); id != 0 && s.Renumbered > r.Servers[id-1].Renumbered {
-			next := *r
-			next.Servers = slices.Clone(r.Servers)
-			next.Servers[id-1].Addr, next.Servers[id-1].Renumbered = s.Addr, s.Renumbered
-			r = &next
-		}
-	}
-	return r
-}
-
 // hearOfAddresses also remembers servers that the roster lacks, since a restore must find them.
-func (n *node) hearOfAddresses(servers []Server) {
+func (n *node) hearOfAddresses(servers []roster.Server) {
 	for _, s := range servers {
-		if n.heardOf.idOf(s.Name) == 0 {
-			n.heardOf = &Roster{Servers: append(slices.Clip(n.heardOf.Servers), s)}
+		if n.heardOf.IDOf(s.Name) == 0 {
+			n.heardOf = &roster.Roster{Servers: append(slices.Clip(n.heardOf.Servers), s)}
 		}
 	}
-	n.heardOf = n.heardOf.withAddresses(servers)
-	if roster := n.roster.withAddresses(servers); roster != n.roster {
-		n.keepRoster(roster)
+	n.heardOf = n.heardOf.WithAddresses(servers)
+	if r := n.roster.WithAddresses(servers); r != n.roster {
+		n.keepRoster(r)
 	}
 }
 
-func sharesAnAddress(these, those []Server) bool {
-	return slices.ContainsFunc(these, func(this Server) bool {
-		return slices.ContainsFunc(those, func(that Server) bool { return this.Addr == that.Addr })
+func sharesAnAddress(these, those []roster.Server) bool {
+	return slices.ContainsFunc(these, func(this roster.Server) bool {
+		return slices.ContainsFunc(those, func(that roster.Server) bool { return this.Addr == that.Addr })
 	})
 }
 
-func (n *node) saveRoster(roster *Roster, options *pebble.WriteOptions) error {
+func (n *node) saveRoster(r *roster.Roster, options *pebble.WriteOptions) error {
 	batch := n.disk.Log.NewBatch()
-	batch.Set(rosterKey, encode(roster), nil)
-	batch.Set(describedKey, encode(&Roster{Servers: n.Founding.Servers}), nil)
+	batch.Set(rosterKey, disk.Encode(r), nil)
+	batch.Set(describedKey, disk.Encode(&roster.Roster{Servers: n.Founding.Servers}), nil)
 	return n.disk.Log.Commit(batch, options)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 )
 
 // A server's part of a backup is these files:
@@ -92,7 +93,7 @@ func (n *node) save(backup uint64, p paddock.Partition, state *markedState) {
 }
 
 func (n *node) recordsOf(state *markedState) (next func() ([]byte, error)) {
-	var record Writes
+	var record raftlog.Writes
 	return func() ([]byte, error) {
 		// A save that took the disk down to its reserve would have its partitions refuse to grow until the backup ended.
 		if total, free := n.disk.Usage(); free < n.reserve(total)*9/8 {
@@ -100,9 +101,9 @@ func (n *node) recordsOf(state *markedState) (next func() ([]byte, error)) {
 		}
 		if record == nil {
 			state.rows.First()
-			record = encode(&state.at)
+			record = disk.Encode(&state.at)
 		} else {
-			record = record[:0].fill(state.rows, n.ChunkBytes)
+			record = record[:0].Fill(state.rows, n.ChunkBytes)
 		}
 		return record, cmp.Or(state.rows.Error(), n.ctx.Err())
 	}
@@ -163,7 +164,7 @@ func (h *Host) sealBackup(_ context.Context, m *Manifest) (*wire.Empty, error) {
 		return nil, err
 	}
 	h.noteSeal(m.Backup)
-	records := [][]byte{encode(m), own, nil}
+	records := [][]byte{disk.Encode(m), own, nil}
 	return nil, dir.Write(manifestFile, func() (record []byte, _ error) {
 		record, records = records[0], records[1:]
 		return record, nil
@@ -171,8 +172,8 @@ func (h *Host) sealBackup(_ context.Context, m *Manifest) (*wire.Empty, error) {
 }
 
 func (e *endings) holdNothing(partitions int) {
-	e.Last, e.Voters, e.SeemsWhole = make([]position, partitions), make([][]uint64, partitions), false
-	e.Runs = slices.Repeat([][]position{{{}}}, partitions)
+	e.Last, e.Voters, e.SeemsWhole = make([]raftlog.Position, partitions), make([][]uint64, partitions), false
+	e.Runs = slices.Repeat([][]raftlog.Position{{{}}}, partitions)
 }
 
 // noteStop follows a clean stop. If it fails, the disk looks as it would after a crash.
@@ -193,7 +194,7 @@ func takeNoteOfStop(config disk.Config) (found bool, _ error) {
 }
 
 // ownRows returns the rows of the log database that are not of any replica.
-func (n *node) ownRows() (rows Writes, _ error) {
+func (n *node) ownRows() (rows raftlog.Writes, _ error) {
 	if err := n.disk.Hold(); err != nil {
 		return nil, err
 	}
@@ -202,9 +203,9 @@ func (n *node) ownRows() (rows Writes, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	logs, _ := logsSpan(0)
+	logs, _ := raftlog.LogsSpan(0)
 	for iter.First(); iter.Valid(); {
-		if table := iter.Key()[0]; table == logs[0] || table == slotKey(0)[0] {
+		if table := iter.Key()[0]; table == logs[0] || table == raftlog.SlotKey(0)[0] {
 			iter.SeekGE([]byte{table + 1})
 			continue
 		}

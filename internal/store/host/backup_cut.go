@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 )
 
 // A cut is one moment of every partition. Each leader writes a marker, and proposes nothing after it until
@@ -16,7 +17,7 @@ import (
 var errPauseEnded = fmt.Errorf("%w: the partition did not stay paused", paddock.ErrUnavailable)
 
 // cutKey is followed by the backup's number. The marker deletes that key, which never exists.
-func cutKey(p paddock.Partition) []byte { return append(numbered(p), 0, '|') }
+func cutKey(p paddock.Partition) []byte { return append(raftlog.Numbered(p), 0, '|') }
 
 // A pause keeps the entries after a cut's marker from Raft.
 type pause struct {
@@ -30,7 +31,7 @@ func (p pause) holdsBack(e *Entry) bool { return p.backup != 0 && e.Seq > p.mark
 // It must be called only once for a partition and a backup.
 func (t *Term) Cut(ctx context.Context, backup uint64, limit time.Duration) error {
 	t.mu.Lock()
-	marker, err := t.write(Writes{}.Append(string(binary.BigEndian.AppendUint64(cutKey(t.Partition), backup)), nil))
+	marker, err := t.write(raftlog.Writes{}.Append(string(binary.BigEndian.AppendUint64(cutKey(t.Partition), backup)), nil))
 	if err == nil {
 		t.pause = pause{backup, marker.Seq}
 	}

@@ -3,6 +3,7 @@ package host
 import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported
@@ -65,7 +66,7 @@ type Manifest struct {
 	Backup uint64
 	// Time is when the cut was taken, in nanoseconds since 1970. It is only shown.
 	Time   int64
-	Roster Roster
+	Roster roster.Roster
 	// Holders names, for each partition, the servers that have saved it.
 	Holders [][]string
 	// Format is that of the saved rows. Format 2 lacks this field, and format 3 has two more, which are ignored.

@@ -13,6 +13,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
+	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -144,11 +146,11 @@ func gather(ctx context.Context, pool *wire.Pool, addrs []string, to Point) ([]s
 	if len(servers) == 0 {
 		return nil, err
 	}
-	roster := newestRoster(servers)
+	r := newestRoster(servers)
 	for _, s := range servers {
-		roster = roster.withAddresses(slices.Concat(s.Roster.Servers, s.Renumbered))
+		r = r.WithAddresses(slices.Concat(s.Roster.Servers, s.Renumbered))
 	}
-	added, _ := ask(slices.DeleteFunc(roster.addrsExcept(""), func(addr string) bool { return slices.Contains(addrs, addr) }))
+	added, _ := ask(slices.DeleteFunc(r.AddrsExcept(""), func(addr string) bool { return slices.Contains(addrs, addr) }))
 	// A trial of a backup names the servers that were added to its original, at the addresses where they still run.
 	for _, s := range added {
 		if slices.ContainsFunc(s.Site, func(addr string) bool { return slices.Contains(servers[0].Site, addr) }) {
@@ -174,7 +176,7 @@ func gather(ctx context.Context, pool *wire.Pool, addrs []string, to Point) ([]s
 	return servers, checkCopies(servers)
 }
 
-func newestRoster(servers []survivor) *Roster {
+func newestRoster(servers []survivor) *roster.Roster {
 	if backup := backupAmong(servers); backup != nil {
 		return &backup.Roster
 	}
@@ -206,7 +208,7 @@ func checkCopies(servers []survivor) error {
 		latest := servers[slices.IndexFunc(servers, func(s survivor) bool { return s.Name == name })]
 		var missing []string
 		for _, voter := range latest.Voters[p] {
-			name := latest.Roster.nameOf(serverOf(voter))
+			name := latest.Roster.NameOf(roster.ServerOf(voter))
 			if !slices.ContainsFunc(servers, func(s survivor) bool { return s.Name == name && s.Last[p].Index > 1 }) {
 				missing = append(missing, name)
 			}
@@ -231,7 +233,7 @@ func (n *node) mayRestore(found past) error {
 func (n *node) reincarnate(batch *pebble.Batch) error {
 	n.incarnation.Store(n.order.restore.Incarnation)
 	n.restoring.Store(true)
-	batch.Set(restoringKey, encode(numbers{1}), nil)
+	batch.Set(restoringKey, disk.Encode(disk.Numbers{1}), nil)
 	return cmp.Or(n.replaceRoster(n.order.restore.Roster), n.retireReplicas(batch), n.panel.Own.Learn(n.ctx, n.Origin(), n.incarnation.Load()))
 }
 
@@ -259,7 +261,7 @@ func (h *Host) takeOver(ctx context.Context, r *takeOverRequest) error {
 func (n *node) endRestoring() {
 	n.restoring.Store(false)
 	n.work(n.removeRestored)
-	n.work(func() error { return n.disk.Log.Set(restoringKey, encode(numbers{0}), pebble.Sync) })
+	n.work(func() error { return n.disk.Log.Set(restoringKey, disk.Encode(disk.Numbers{0}), pebble.Sync) })
 }
 
 // hearOfIncarnation passes the news in an envelope on to this server's witness, which nobody may ever call.

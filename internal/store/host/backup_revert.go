@@ -13,10 +13,12 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 // RestoredKey has the number of the last backup that the store was reverted to, if there was one.
-var RestoredKey = append(numbered(paddock.Control), 0, 'b')
+var RestoredKey = append(raftlog.Numbered(paddock.Control), 0, 'b')
 
 func (m *Manifest) heldBy(name string) (held []paddock.Partition) {
 	for p, holders := range m.Holders {
@@ -29,7 +31,7 @@ func (m *Manifest) heldBy(name string) (held []paddock.Partition) {
 
 // replicaOn returns the ID of the server's replicas after a restore. Every server must come to the same.
 func (m *Manifest) replicaOn(name string) uint64 {
-	return m.Roster.idOf(name).foundingReplica() + 1 + m.Backup%(1<<serverShift-1)
+	return m.Roster.IDOf(name).FoundingReplica() + 1 + m.Backup%(1<<roster.ServerShift-1)
 }
 
 func readManifest(dir disk.Backup) (sealedBackup, error) {
@@ -40,7 +42,7 @@ func readManifest(dir disk.Backup) (sealedBackup, error) {
 			return nil
 		}
 		b.Manifest = &Manifest{Format: 2}
-		return decode(record, b.Manifest)
+		return disk.Decode(record, b.Manifest)
 	})
 	return b, err
 }
@@ -132,7 +134,7 @@ func (h *Host) revertToBackup(backup uint64) (err error) {
 		if err := b.load(d, p, b.replicaOn(h.Name), h.MigrateRow); err != nil {
 			return err
 		}
-		b.own = b.own.Append(string(slotKey(p)), encode(numbers{b.replicaOn(h.Name)}))
+		b.own = b.own.Append(string(raftlog.SlotKey(p)), disk.Encode(disk.Numbers{b.replicaOn(h.Name)}))
 	}
 	return b.loadOwn(d, func([]byte) bool { return true })
 }
@@ -140,7 +142,7 @@ func (h *Host) revertToBackup(backup uint64) (err error) {
 // loadOwn gives a log database the backup's roster, and the wanted rows of the server's own.
 func (b *sealedBackup) loadOwn(d *disk.Disk, wanted func(key []byte) bool) error {
 	batch := d.Log.NewBatch()
-	err := b.own.each(func(key, value []byte) error {
+	err := b.own.Each(func(key, value []byte) error {
 		if !wanted(key) {
 			return nil
 		}
@@ -149,25 +151,25 @@ func (b *sealedBackup) loadOwn(d *disk.Disk, wanted func(key []byte) bool) error
 	if err != nil {
 		return err
 	}
-	batch.Set(rosterKey, encode(&b.Roster), nil)
+	batch.Set(rosterKey, disk.Encode(&b.Roster), nil)
 	return d.Log.Commit(batch, pebble.Sync)
 }
 
 // load installs a saved partition, as if it were a snapshot from a leader. Its file never changes, so its rows are migrated here.
 func (b *sealedBackup) load(d *disk.Disk, p paddock.Partition, replica uint64, migrate disk.Rewrite) error {
 	m, dir := b.Manifest, b.dir
-	start, end := stateSpan(p)
+	start, end := raftlog.StateSpan(p)
 	a := arrival{staging: d.Stage(stagingName(p, m.Backup), start, end)}
 	defer a.staging.Close()
-	c := chunk{Partition: p, Progress: progress{Replica: replica, Transplanted: true}}
+	c := chunk{Partition: p, Progress: raftlog.Progress{Replica: replica, Transplanted: true}}
 	for _, holder := range m.Holders[p] {
 		c.Progress.Members.Voters = append(c.Progress.Members.Voters, m.replicaOn(holder))
 	}
 	err := dir.Read(partitionFile(p), func(record []byte) error {
 		if c.Progress.Applied.Index == 0 {
-			return decode(record, &c.Progress.Applied)
+			return disk.Decode(record, &c.Progress.Applied)
 		}
-		rows, err := Writes(record).migrated(m.Format, migrate)
+		rows, err := raftlog.Writes(record).Migrated(m.Format, migrate)
 		if err != nil {
 			return err
 		}
@@ -182,7 +184,7 @@ func (b *sealedBackup) load(d *disk.Disk, p paddock.Partition, replica uint64, m
 	}
 	// A founder's state has no progress until its first batch, which the marker may have been in.
 	batch := d.State.NewBatch()
-	batch.Set(progressKey(p), encode(&c.Progress), nil)
+	batch.Set(raftlog.ProgressKey(p), disk.Encode(&c.Progress), nil)
 	if p == paddock.Control {
 		batch.Set(RestoredKey, binary.BigEndian.AppendUint64(nil, m.Backup), nil)
 	}

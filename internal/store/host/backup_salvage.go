@@ -13,6 +13,9 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -29,8 +32,7 @@ import (
 // must then follow this replica, and take a snapshot. Two salvages leap to different places, even if they
 // start from one backup or cannot see each other, and the later one's history replaces the other's whole.
 const (
-	generationShift = 30
-	leaperShift     = 22
+	leaperShift = 22
 	// leastGenerations keeps a leap above 1<<32, whatever the clock says.
 	leastGenerations = 5
 	// latestGeneration leaves room for further leaps after a clock that is wildly wrong.
@@ -44,11 +46,8 @@ const (
 const ErrOnlyABackup = syscall.ENODATA
 
 func (s survivor) holdsAnyCopy() bool {
-	return slices.ContainsFunc(s.Last, func(last position) bool { return last.Index > 1 })
+	return slices.ContainsFunc(s.Last, func(last raftlog.Position) bool { return last.Index > 1 })
 }
-
-// Generation returns zero for a term of a partition that was never salvaged, and rises with each salvage.
-func Generation(term uint64) uint64 { return term >> generationShift }
 
 // Salvage makes this server's copy the only one of every partition that has lost
 // its majority, and returns those partitions. Whatever that copy lacks is gone.
@@ -107,8 +106,8 @@ func (n *node) salvageIfLost(ctx context.Context, p paddock.Partition, generatio
 		if !isLost || !isLatest {
 			return nil
 		}
-		self, replica := n.self, n.self.newReplica(n.random)
-		leap := generation<<generationShift | uint64(uint8(self))<<leaperShift
+		self, replica := n.self, n.self.NewReplica(n.random)
+		leap := generation<<roster.GenerationShift | uint64(uint8(self))<<leaperShift
 		return n.reopen(p, func() (err error) { isFound, err = n.salvage(p, self, replica, leap, uneven); return err })
 	})
 	if done != nil {
@@ -171,7 +170,7 @@ func nextGeneration(survivors []survivor) uint64 {
 	for _, s := range survivors {
 		generation = max(generation, max(s.LatestIncarnation, s.Incarnation, s.HighWater.Incarnation)+1)
 		for _, last := range s.Last {
-			generation = max(generation, Generation(max(last.Term, last.Index))+leastGenerations)
+			generation = max(generation, roster.Generation(max(last.Term, last.Index))+leastGenerations)
 		}
 	}
 	return generation
@@ -183,7 +182,7 @@ func nextGeneration(survivors []survivor) uint64 {
 // The last entries alone do not tell. A later term's entry that was never committed can stand, in
 // one log, where a still later leader has committed an earlier term's entry in the others.
 func latestHolder(survivors []survivor, p paddock.Partition) string {
-	var committed position
+	var committed raftlog.Position
 	for _, s := range survivors {
 		if runs := s.Runs[p]; runs[0].Index > committed.Index {
 			committed = runs[0]
@@ -191,7 +190,7 @@ func latestHolder(survivors []survivor, p paddock.Partition) string {
 	}
 	latest := survivors[0]
 	for _, s := range survivors[1:] {
-		if s.has(p, committed) && (!latest.has(p, committed) || s.Last[p].isAfter(latest.Last[p])) {
+		if s.has(p, committed) && (!latest.has(p, committed) || s.Last[p].IsAfter(latest.Last[p])) {
 			latest = s
 		}
 	}
@@ -199,19 +198,19 @@ func latestHolder(survivors []survivor, p paddock.Partition) string {
 }
 
 // has reports whether the copy has an entry that is at least as late as any it knows to be committed.
-func (e *endings) has(p paddock.Partition, entry position) bool {
-	at := slices.IndexFunc(e.Runs[p], func(end position) bool { return end.Index >= entry.Index })
+func (e *endings) has(p paddock.Partition, entry raftlog.Position) bool {
+	at := slices.IndexFunc(e.Runs[p], func(end raftlog.Position) bool { return end.Index >= entry.Index })
 	return at >= 0 && e.Runs[p][at].Term == entry.Term
 }
 
 // loadCopy returns the progress of p's state, and the last entry that its log can bring it to.
-func (n *node) loadCopy(p paddock.Partition, self ServerID) (state progress, last position, err error) {
+func (n *node) loadCopy(p paddock.Partition, self roster.ServerID) (state raftlog.Progress, last raftlog.Position, err error) {
 	state, err = n.loadProgress(p, self)
-	log := raftLog{disk: n.disk, keys: logKeysOf(p, state.Replica)}
-	err = errors.Join(err, load(n.disk.Log, log.keys.truncation(), &log.start), log.loadLast())
+	log := raftlog.Of(n.disk, p, state.Replica)
+	err = errors.Join(err, disk.Load(n.disk.Log, log.Keys.Truncation(), &log.Start), log.LoadLast())
 	// If destroy was cut short, it left a log without its state.
-	if last = state.Applied; last.Index >= log.start.Index && log.end().isAfter(last) {
-		last = log.end()
+	if last = state.Applied; last.Index >= log.Start.Index && log.End().IsAfter(last) {
+		last = log.End()
 	}
 	return state, last, err
 }
@@ -232,7 +231,7 @@ func (n *node) mayRecover(p paddock.Partition) bool {
 //
 // The new replica takes the slot first, and the state then changes in one batch. A crash between
 // the two leaves a retired replica with all its data, which the next salvage takes up.
-func (n *node) salvage(p paddock.Partition, self ServerID, replica, leap uint64, uneven bool) (found bool, _ error) {
+func (n *node) salvage(p paddock.Partition, self roster.ServerID, replica, leap uint64, uneven bool) (found bool, _ error) {
 	state, last, err := n.loadCopy(p, self)
 	if err != nil || last.Index <= 1 {
 		return false, err
@@ -241,8 +240,8 @@ func (n *node) salvage(p paddock.Partition, self ServerID, replica, leap uint64,
 	if err != nil {
 		return false, err
 	}
-	at := position{leap, leap}
-	batch.Set(progressKey(p), encode(&progress{replica, at, membership{Index: at.Index, Voters: []uint64{replica}}, true}), nil)
+	at := raftlog.Position{Index: leap, Term: leap}
+	batch.Set(raftlog.ProgressKey(p), disk.Encode(&raftlog.Progress{Replica: replica, Applied: at, Members: roster.Membership{Index: at.Index, Voters: []uint64{replica}}, Transplanted: true}), nil)
 	if err = n.Salvaged(p, batch, leap, uneven); err == nil {
 		err = n.assign(p, replica)
 	}
@@ -257,25 +256,25 @@ func (n *node) salvage(p paddock.Partition, self ServerID, replica, leap uint64,
 }
 
 // replay returns a batch, which can be read, with the writes of every entry that the state lacks.
-func (n *node) replay(p paddock.Partition, state progress) (*pebble.Batch, error) {
-	log, err := openLog(n.disk, p, state, 0)
+func (n *node) replay(p paddock.Partition, state raftlog.Progress) (*pebble.Batch, error) {
+	log, err := raftlog.Open(n.disk, p, state, 0)
 	if err != nil {
 		return nil, err
 	}
-	return n.replayBetween(log, state.Applied.Index, log.last())
+	return n.replayBetween(log, state.Applied.Index, log.Last())
 }
 
-func (n *node) replayBetween(log *raftLog, applied, last uint64) (*pebble.Batch, error) {
-	var gathered writeSet
+func (n *node) replayBetween(log *raftlog.Log, applied, last uint64) (*pebble.Batch, error) {
+	var gathered raftlog.WriteSet
 	for next := applied + 1; next <= last; {
-		entries, err := log.read(next, last+1, lazyBytes)
+		entries, err := log.Read(next, last+1, lazyBytes)
 		if err == nil {
-			err = gathered.add(entries)
+			err = gathered.Add(entries)
 		}
 		if err != nil {
 			return nil, err
 		}
 		next += uint64(len(entries))
 	}
-	return gathered.drain(n.disk.State.NewIndexedBatch()), nil
+	return gathered.Drain(n.disk.State.NewIndexedBatch()), nil
 }

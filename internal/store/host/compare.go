@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -37,7 +38,7 @@ const (
 
 var errUncompared = fmt.Errorf("%w: too few replicas answered a comparison", paddock.ErrUnavailable)
 
-func markerKey(p paddock.Partition) []byte { return append(numbered(p), 0, '=') }
+func markerKey(p paddock.Partition) []byte { return append(raftlog.Numbered(p), 0, '=') }
 
 // A comparison is a term's knowledge of whether its state is the majority's.
 type comparison struct {
@@ -109,7 +110,7 @@ func (t *Term) compareContinually() {
 		case <-t.ctx.Done():
 			return
 		}
-		if _, err := t.Write(Writes{}.Append(string(markerKey(t.Partition)), nil)); err != nil {
+		if _, err := t.Write(raftlog.Writes{}.Append(string(markerKey(t.Partition)), nil)); err != nil {
 			return
 		}
 		select {
@@ -141,9 +142,9 @@ func (g *group) noticeMarker(ctx context.Context, jobs []applyJob) error {
 	return nil
 }
 
-func (g *group) compare(ctx context.Context, state *pebble.Iterator, at position) verdict {
+func (g *group) compare(ctx context.Context, state *pebble.Iterator, at raftlog.Position) verdict {
 	began := time.Now()
-	sum, err := hashState(ctx, state, progressKey(g.partition))
+	sum, err := hashState(ctx, state, raftlog.ProgressKey(g.partition))
 	hashing := time.Since(began)
 	if err != nil {
 		return verdict{errUncompared, hashing}
@@ -219,7 +220,7 @@ func (g *group) gatherSums(ctx context.Context, own digest, others []voter) map[
 }
 
 // awaitDigest returns nil if the voter does not come up with its hash as of that entry.
-func (g *group) awaitDigest(ctx context.Context, v voter, at position) *digest {
+func (g *group) awaitDigest(ctx context.Context, v voter, at raftlog.Position) *digest {
 	for v.peer != nil {
 		call, cancel := context.WithTimeout(ctx, digestTimeout)
 		theirs, err := askDigest.Call(call, v.peer.client, &digestRequest{Partition: g.partition})
@@ -248,6 +249,6 @@ func (g *group) giveWay() {
 	}
 	n, p := g.node, g.partition
 	n.Log.Error("this server's replica of a partition differs from the majority's, and will be copied afresh; check its memory and its disk", "partition", p)
-	replica := n.self.newReplica(n.random)
+	replica := n.self.NewReplica(n.random)
 	n.reopen(p, func() error { return n.assign(p, replica) })
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 )
 
 // Nothing on a disk that was copied during a backup shows that it is a copy, and its databases may be of any later moment,
@@ -21,7 +22,7 @@ type sealedBackup struct {
 	*Manifest
 	dir disk.Backup
 	// own has what the log database said of the server itself.
-	own Writes
+	own raftlog.Writes
 }
 
 // sealedBackups returns those in a data directory, the newest last. A server has one at most,
@@ -42,14 +43,14 @@ func sealedBackups(config disk.Config) (sealed []sealedBackup, _ error) {
 }
 
 // sealedAt returns the incarnation and the mark that the server had, which no clock can put out of order.
-func (b sealedBackup) sealedAt() numbers {
-	at := make(numbers, 2)
-	b.own.each(func(key, value []byte) error { // the file's checksums have held
+func (b sealedBackup) sealedAt() disk.Numbers {
+	at := make(disk.Numbers, 2)
+	b.own.Each(func(key, value []byte) error { // the file's checksums have held
 		switch string(key) {
 		case string(incarnationKey):
-			return decode(value, at[:1])
+			return disk.Decode(value, at[:1])
 		case string(markKey):
-			return decode(value, at[1:])
+			return disk.Decode(value, at[1:])
 		}
 		return nil
 	})
@@ -130,19 +131,19 @@ var errChanged = errors.New("the partition has changed since the backup")
 
 // checkUnchanged reads p's log from the backup's cut on.
 func (n *node) checkUnchanged(p paddock.Partition, backup *sealedBackup) error {
-	var cut position
-	if err := backup.dir.Read(partitionFile(p), func(first []byte) error { return cmp.Or(decode(first, &cut), io.EOF) }); err != io.EOF {
+	var cut raftlog.Position
+	if err := backup.dir.Read(partitionFile(p), func(first []byte) error { return cmp.Or(disk.Decode(first, &cut), io.EOF) }); err != io.EOF {
 		return cmp.Or[error](err, paddock.ErrCorrupt)
 	}
-	state, last, err := n.loadCopy(p, backup.Roster.idOf(n.Name))
-	log := raftLog{disk: n.disk, keys: logKeysOf(p, state.Replica)}
+	state, last, err := n.loadCopy(p, backup.Roster.IDOf(n.Name))
+	log := raftlog.Of(n.disk, p, state.Replica)
 	for next := cut.Index + 1; err == nil && next <= last.Index; {
-		var written writeSet
-		entries, err := log.read(next, last.Index+1, lazyBytes)
-		if err := cmp.Or(err, written.add(entries)); err != nil {
+		var written raftlog.WriteSet
+		entries, err := log.Read(next, last.Index+1, lazyBytes)
+		if err := cmp.Or(err, written.Add(entries)); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(written.writes, func(w keyValue) bool { return len(w.value) > 0 && n.ShowsChange(w.key) }) {
+		if slices.ContainsFunc(written.Writes, func(w raftlog.KeyValue) bool { return len(w.Value) > 0 && n.ShowsChange(w.Key) }) {
 			return errChanged
 		}
 		next += uint64(len(entries))

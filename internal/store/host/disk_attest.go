@@ -10,6 +10,8 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/witness"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 // The witnesses hear of a server's progress once a second, so they take a copy of its disk that is
@@ -66,7 +68,7 @@ type attestRound struct {
 func (g *group) holdBack(m *pb.Message) bool {
 	switch {
 	case m.GetType() == pb.MsgAppResp && m.GetTo() == g.id:
-		g.ownAck = position{m.GetIndex(), m.GetTerm()}
+		g.ownAck = raftlog.Position{Index: m.GetIndex(), Term: m.GetTerm()}
 		return true
 	case isVote(m) && g.needsAttesting():
 		g.node.heldVotes = append(g.node.heldVotes, heldVote{g, m})
@@ -79,14 +81,14 @@ func (g *group) needsAttesting() bool { return len(g.members().Voters) > 2 }
 
 // acknowledge gives Raft as much of the leader's own acknowledgement as is safe.
 func (g *group) acknowledge() {
-	if !g.leading || g.ownAck.Term != g.log.hard.term || g.ownAck == g.ownAckGiven {
+	if !g.leading || g.ownAck.Term != g.log.Hard.Term || g.ownAck == g.ownAckGiven {
 		return
 	}
 	safe := g.ownAck
 	if g.needsAttesting() {
-		safe.Index = min(safe.Index, max(g.log.hard.commit, g.attestedByMajority()))
+		safe.Index = min(safe.Index, max(g.log.Hard.Commit, g.attestedByMajority()))
 	}
-	if safe.isAfter(g.ownAckGiven) {
+	if safe.IsAfter(g.ownAckGiven) {
 		g.ownAckGiven = safe
 		g.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &g.id, To: &g.id, Term: &safe.Term, Index: &safe.Index})
 		g.carryOut()
@@ -97,12 +99,12 @@ func (g *group) acknowledge() {
 }
 
 // timeFollowers asks for attestations unless the entry is soon committed. A tick would notice later, while callers wait.
-func (g *group) timeFollowers(entry position) {
+func (g *group) timeFollowers(entry raftlog.Position) {
 	g.timingFollowers = true
 	time.AfterFunc(followerPatience, func() {
 		g.node.post(func() {
 			g.timingFollowers = false
-			if g.leading && !g.stopped && entry.isAfter(g.ownAckGiven) {
+			if g.leading && !g.stopped && entry.IsAfter(g.ownAckGiven) {
 				g.node.askForAttestations()
 			}
 		})
@@ -128,11 +130,11 @@ func (g *group) attestedByMajority() uint64 {
 func (g *group) attestedBy(replica uint64) uint64 {
 	n := g.node
 	h := n.attested[g.partition]
-	if peer := n.peer(serverOf(replica)); peer != nil {
+	if peer := n.peer(roster.ServerOf(replica)); peer != nil {
 		h = peer.attested[g.partition]
 	}
 	// A log that ends in this leader's term is a beginning of this leader's log.
-	if h.Replica != replica || h.End.Term != g.log.hard.term {
+	if h.Replica != replica || h.End.Term != g.log.Hard.Term {
 		return 0
 	}
 	return h.End.Index
@@ -146,7 +148,7 @@ func (g *group) watchFollowers() {
 			keepingUp++
 		}
 	})
-	g.syncedAtLastTick = g.log.last()
+	g.syncedAtLastTick = g.log.Last()
 	if g.needsAttesting() && 2*keepingUp <= len(voters) {
 		g.node.askForAttestations()
 	}
@@ -160,7 +162,7 @@ func (n *node) considerAttesting() {
 	round := attestRound{votes: n.heldVotes}
 	for p := range n.slots {
 		if g := n.slots[p].group; g != nil {
-			if h := (holding{g.partition, g.id, g.log.end()}); h != n.attested[p] {
+			if h := (holding{g.partition, g.id, g.log.End()}); h != n.attested[p] {
 				round.holdings = append(round.holdings, h)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 // An empty directory may be a new disk, or only the mount point of one that is late, and an old copy may have been attached
@@ -154,9 +155,9 @@ func (h *Host) confront(ctx context.Context, seen *witness.Sighting) (*witness.V
 }
 
 // replaceRoster takes up a roster whatever its version.
-func (n *node) replaceRoster(roster *Roster) error {
+func (n *node) replaceRoster(r *roster.Roster) error {
 	saved, err := ask(n.ctx, n, func() error {
-		n.useRoster(roster.withAddresses(n.ownEntry))
+		n.useRoster(r.WithAddresses(n.ownEntry))
 		return n.saveRoster(n.roster, pebble.Sync)
 	})
 	return cmp.Or(err, saved)

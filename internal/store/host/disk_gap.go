@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock/internal/net/witness"
+	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
 // Beside its note a server keeps what must never go back with its disk, and is not in the store: the revocations. That record has a *gap*
@@ -35,7 +36,7 @@ func (h *Host) CloseGap(incarnation uint64) {
 		n.post(func() {
 			n.work(func() error {
 				defer n.gap.Store(&Gap{Judged: true, Incarnation: incarnation})
-				return n.disk.Log.Set(gapKey, encode(numbers{0}), pebble.Sync)
+				return n.disk.Log.Set(gapKey, disk.Encode(disk.Numbers{0}), pebble.Sync)
 			})
 		})
 	}
@@ -43,8 +44,8 @@ func (h *Host) CloseGap(incarnation uint64) {
 
 // judgeGap adds its verdict to the batch of a boot.
 func (n *node) judgeGap(kind diskKind, batch *pebble.Batch) (*Gap, error) {
-	stored := make(numbers, 2)
-	if err := errors.Join(load(n.disk.Log, gapKey, stored[:1]), load(n.disk.Log, notedKey, stored[1:])); err != nil {
+	stored := make(disk.Numbers, 2)
+	if err := errors.Join(disk.Load(n.disk.Log, gapKey, stored[:1]), disk.Load(n.disk.Log, notedKey, stored[1:])); err != nil {
 		return nil, err
 	}
 	gap, noted := &Gap{Judged: true, Incarnation: n.incarnation.Load()}, stored[1]
@@ -56,9 +57,9 @@ func (n *node) judgeGap(kind diskKind, batch *pebble.Batch) (*Gap, error) {
 		gap.Open = true
 	}
 	if gap.Open {
-		batch.Set(gapKey, encode(numbers{1}), nil)
+		batch.Set(gapKey, disk.Encode(disk.Numbers{1}), nil)
 	}
-	batch.Set(notedKey, encode(numbers{cmp.Or(noted, neverNoted)}), nil)
+	batch.Set(notedKey, disk.Encode(disk.Numbers{cmp.Or(noted, neverNoted)}), nil)
 	return gap, nil
 }
 
@@ -81,5 +82,5 @@ func (n *node) noteStart(mark uint64) error {
 	if n.noteHighWater(); n.NoteHighWater == nil || n.highWater.Load().Unwritable {
 		return nil
 	}
-	return n.disk.Log.Set(notedKey, encode(numbers{mark}), pebble.NoSync) // the first write of the start syncs it
+	return n.disk.Log.Set(notedKey, disk.Encode(disk.Numbers{mark}), pebble.NoSync) // the first write of the start syncs it
 }

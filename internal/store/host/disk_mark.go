@@ -11,6 +11,9 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/witness"
+	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 const (
@@ -92,9 +95,9 @@ type past struct {
 }
 
 func (n *node) loadPast() (found past, _ error) {
-	stored := make(numbers, 3)
+	stored := make(disk.Numbers, 3)
 	log := n.disk.Log
-	err := errors.Join(load(log, incarnationKey, stored[:1]), load(log, markKey, stored[1:2]), load(log, restoringKey, stored[2:]), load(log, lineageKey, &found.lineage))
+	err := errors.Join(disk.Load(log, incarnationKey, stored[:1]), disk.Load(log, markKey, stored[1:2]), disk.Load(log, restoringKey, stored[2:]), disk.Load(log, lineageKey, &found.lineage))
 	found.incarnation, found.mark, found.restoring = stored[0], stored[1], stored[2] != 0
 	return found, err
 }
@@ -149,9 +152,9 @@ func (n *node) takeOath() error {
 func (n *node) boot(ctx context.Context, found past, batch *pebble.Batch) error {
 	n.panel.Recall(found.incarnation, found.mark)
 	mark, lineage := max(found.mark, n.panel.Highest(), n.highWater.Load().Mark)+startLeap, found.lineage.Next(found.mark, ctx.Err() != nil)
-	batch.Set(markKey, encode(numbers{mark}), nil)
-	batch.Set(lineageKey, encode(lineage), nil)
-	batch.Set(incarnationKey, encode(numbers{n.incarnation.Load()}), nil)
+	batch.Set(markKey, disk.Encode(disk.Numbers{mark}), nil)
+	batch.Set(lineageKey, disk.Encode(lineage), nil)
+	batch.Set(incarnationKey, disk.Encode(disk.Numbers{n.incarnation.Load()}), nil)
 	batch.Delete(excusedKey(0), nil)
 	batch.Delete(excusedKey(1), nil)
 	if err := n.disk.Log.Commit(batch, pebble.Sync); err != nil {
@@ -227,13 +230,13 @@ func (n *node) complainOfWitnesses() {
 func (n *node) retireReplicas(batch *pebble.Batch) error {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	for i := range n.slots {
-		key := slotKey(paddock.Partition(i))
-		old, err := loadNumber(n.disk.Log, key)
+		key := raftlog.SlotKey(paddock.Partition(i))
+		old, err := disk.LoadNumber(n.disk.Log, key)
 		if err != nil {
 			return err
 		}
 		if old != 0 {
-			batch.Set(key, encode(numbers{serverOf(old).newReplica(random)}), nil)
+			batch.Set(key, disk.Encode(disk.Numbers{roster.ServerOf(old).NewReplica(random)}), nil)
 		}
 	}
 	return nil
@@ -243,7 +246,7 @@ func (n *node) retireReplicas(batch *pebble.Batch) error {
 func (n *node) startReplicas(standingBy bool) (err error) {
 	replicas := make([]uint64, len(n.slots))
 	for p := range replicas {
-		if replicas[p], err = loadNumber(n.disk.Log, slotKey(paddock.Partition(p))); err != nil {
+		if replicas[p], err = disk.LoadNumber(n.disk.Log, raftlog.SlotKey(paddock.Partition(p))); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -28,18 +29,18 @@ import (
 // seats is a node's share of this.
 type seats struct {
 	// seated is the newest roster, for goroutines other than the loop. Reseat is rung when it changes.
-	seated atomic.Pointer[Roster]
+	seated atomic.Pointer[roster.Roster]
 	reseat wait.Bell
 	// excused has the IDs of the servers that attestations may do without.
-	excused atomic.Pointer[numbers]
+	excused atomic.Pointer[disk.Numbers]
 	// excusedBefore is the note that this start found, while it judges the disk. It belongs to keepMark.
-	excusedBefore []numbers
+	excusedBefore []disk.Numbers
 	// raises asks the log's writer for a new mark.
 	raises chan chan uint64
 }
 
-// seats is never so few that a minority of a partition's replicas could have most of them.
-func (r *Roster) seats() int {
+// seatsIn is never so few that a minority of a partition's replicas could have most of them.
+func seatsIn(r *roster.Roster) int {
 	seats := witnessSeats
 	for _, place := range r.Placement {
 		seats = max(seats, len(place)-1)
@@ -48,10 +49,10 @@ func (r *Roster) seats() int {
 }
 
 // witnessesWithout returns the addresses of the metadata servers that have seats if those are excused.
-func (n *node) witnessesWithout(excused numbers) (addrs []string) {
-	roster := n.seated.Load()
-	for i, s := range roster.Servers {
-		if s.Name != n.Name && !s.Removed && !slices.Contains(excused, uint64(i+1)) && len(addrs) < roster.seats() {
+func (n *node) witnessesWithout(excused disk.Numbers) (addrs []string) {
+	r := n.seated.Load()
+	for i, s := range r.Servers {
+		if s.Name != n.Name && !s.Removed && !slices.Contains(excused, uint64(i+1)) && len(addrs) < seatsIn(r) {
 			addrs = append(addrs, s.Addr)
 		}
 	}
@@ -70,8 +71,8 @@ func (n *node) seatings() [][]string {
 // neighbours returns the addresses of the witnesses in this server's failure domain.
 // There are none if that has most of the metadata servers, since nobody outside it could know better than they do.
 func (n *node) neighbours() (addrs []string) {
-	servers := slices.DeleteFunc(slices.Clone(n.seated.Load().Servers), func(s Server) bool { return s.Removed })
-	self := slices.IndexFunc(servers, func(s Server) bool { return s.Name == n.Name })
+	servers := slices.DeleteFunc(slices.Clone(n.seated.Load().Servers), func(s roster.Server) bool { return s.Removed })
+	self := slices.IndexFunc(servers, func(s roster.Server) bool { return s.Name == n.Name })
 	for _, s := range servers {
 		if n.DomainOf != nil && self >= 0 && s.Name != n.Name && n.DomainOf(s.Name, s.Addr) == n.DomainOf(n.Name, servers[self].Addr) {
 			addrs = append(addrs, s.Addr)
@@ -97,10 +98,10 @@ func (n *node) newRecorder() *witness.Recorder {
 	return recorder
 }
 
-// spares returns the IDs of the servers that are in the roster, and are to hold no replica.
-func (r *Roster) spares() (ids numbers) {
+// sparesIn returns the IDs of the servers that are in the roster, and are to hold no replica.
+func sparesIn(r *roster.Roster) (ids disk.Numbers) {
 	for i, s := range r.Servers {
-		holds := func(place []ServerID) bool { return slices.Contains(place, ServerID(i+1)) }
+		holds := func(place []roster.ServerID) bool { return slices.Contains(place, roster.ServerID(i+1)) }
 		if !s.Removed && (s.Lost || s.Draining || !slices.ContainsFunc(r.Placement, holds)) {
 			ids = append(ids, uint64(i+1))
 		}
@@ -109,13 +110,13 @@ func (r *Roster) spares() (ids numbers) {
 }
 
 // excusable returns the IDs of the spares, and of the servers that must go without a seat if the named one's are to be spread over the domains.
-func (r *Roster) excusable(name string, domainOf func(name, addr string) string) numbers {
-	ids := r.spares()
+func excusable(r *roster.Roster, name string, domainOf func(name, addr string) string) disk.Numbers {
+	ids := sparesIn(r)
 	if domainOf == nil {
 		return ids
 	}
 	// The first of each domain are seated, then the second, and so on.
-	var rounds []numbers
+	var rounds []disk.Numbers
 	inDomain := map[string]int{}
 	for i, s := range r.Servers {
 		if id := uint64(i + 1); s.Name != name && !s.Removed && !slices.Contains(ids, id) {
@@ -128,7 +129,7 @@ func (r *Roster) excusable(name string, domainOf func(name, addr string) string)
 		}
 	}
 	inTurn := slices.Concat(rounds...)
-	return append(ids, inTurn[min(len(inTurn), r.seats()):]...)
+	return append(ids, inTurn[min(len(inTurn), seatsIn(r)):]...)
 }
 
 // keepSeats makes the excused servers follow the roster.
@@ -136,9 +137,9 @@ func (n *node) keepSeats() error {
 	if _, err := await(n.ctx, n, n.marked); err != nil {
 		return nil
 	}
-	var present numbers
+	var present disk.Numbers
 	for {
-		if next := n.seated.Load().excusable(n.Name, n.DomainOf); !slices.Equal(next, present) {
+		if next := excusable(n.seated.Load(), n.Name, n.DomainOf); !slices.Equal(next, present) {
 			if err := n.excuse(present, next); err != nil {
 				return err
 			}
@@ -150,7 +151,7 @@ func (n *node) keepSeats() error {
 	}
 }
 
-func (n *node) excuse(present, next numbers) error {
+func (n *node) excuse(present, next disk.Numbers) error {
 	if err := n.noteExcused(present, next); err != nil {
 		return err
 	}
@@ -177,21 +178,21 @@ func (n *node) outdateCopies() error {
 	return n.ctx.Err()
 }
 
-func (n *node) noteExcused(first, second numbers) error {
+func (n *node) noteExcused(first, second disk.Numbers) error {
 	batch := n.disk.Log.NewBatch()
-	batch.Set(excusedKey(0), encode(first), nil)
-	batch.Set(excusedKey(1), encode(second), nil)
+	batch.Set(excusedKey(0), disk.Encode(first), nil)
+	batch.Set(excusedKey(1), disk.Encode(second), nil)
 	return n.disk.Log.Commit(batch, pebble.Sync)
 }
 
-func (n *node) loadExcused() (sets []numbers, _ error) {
+func (n *node) loadExcused() (sets []disk.Numbers, _ error) {
 	for i := range byte(2) {
 		value, err := disk.Get(n.disk.Log, excusedKey(i))
 		if err != nil {
 			return nil, err
 		}
-		if ids := make(numbers, len(value)/8); len(ids) > 0 {
-			if err := decode(value, ids); err != nil {
+		if ids := make(disk.Numbers, len(value)/8); len(ids) > 0 {
+			if err := disk.Decode(value, ids); err != nil {
 				return nil, err
 			}
 			sets = append(sets, ids)

@@ -1,6 +1,10 @@
 package host
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+)
 
 // One disk that lacks its last moments costs nothing: see disk_attest.go. This file limits the harm of several
 // at once, or of one that an operator vouched for: a server that has just started
@@ -14,7 +18,7 @@ const (
 )
 
 // mayElect reports whether this replica may help a log that ends at last to lead.
-func (g *group) mayElect(last position) bool {
+func (g *group) mayElect(last raftlog.Position) bool {
 	n := g.node
 	uptime := n.now - n.startedAt
 	isAwaited := func(v voter) bool {
@@ -25,7 +29,7 @@ func (g *group) mayElect(last position) bool {
 			return v.peer.up || uptime < waryOfSilence
 		}
 		end := v.peer.report.Ends[g.partition]
-		return n.isAlive(g.partition, v.id) && (end == position{} || end.isAfter(last))
+		return n.isAlive(g.partition, v.id) && (end == raftlog.Position{} || end.IsAfter(last))
 	}
 	return g.vetted || uptime >= waryOfLongerLogs || !slices.ContainsFunc(g.otherVoters(), isAwaited)
 }
@@ -46,16 +50,16 @@ func (g *group) vet(heartbeat *message) bool {
 // contradicts reports whether a leader's append differs from an entry that this replica knows to be committed.
 // Raft takes that for impossible, and the two would each keep a history of their own.
 func (g *group) contradicts(m *message) bool {
-	committed := g.log.progress.Applied.Index
+	committed := g.log.Progress.Applied.Index
 	if g.unsynced == 0 {
-		committed = g.log.hard.commit
+		committed = g.log.Hard.Commit
 	}
 	if m.Index > committed {
 		return false
 	}
-	theirs := position{m.Index, m.LogTerm}
+	theirs := raftlog.Position{Index: m.Index, Term: m.LogTerm}
 	if shared := min(committed-m.Index, uint64(len(m.Entries))); shared > 0 {
-		theirs = position{m.Entries[shared-1].Index, m.Entries[shared-1].Term}
+		theirs = raftlog.Position{Index: m.Entries[shared-1].Index, Term: m.Entries[shared-1].Term}
 	}
 	term, err := g.log.Term(theirs.Index)
 	return err == nil && term != theirs.Term
@@ -65,6 +69,6 @@ func (g *group) contradicts(m *message) bool {
 func (g *group) retire() {
 	n, p := g.node, g.partition
 	n.Log.Error("confirmed changes are lost: the leader lacks them, since a server came back on a recent copy of its disk; run paddock fsck --repair", "partition", p)
-	replica := n.self.newReplica(n.random)
+	replica := n.self.NewReplica(n.random)
 	n.reopen(p, func() error { return n.assign(p, replica) })
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
+	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 )
 
 // ErrFormatted is why Format refuses servers that have, or have had, a filesystem.
@@ -68,10 +70,10 @@ func (n *node) mayFound(found past) error {
 }
 
 func (n *node) foundReplicas(batch *pebble.Batch) error {
-	self := n.Founding.idOf(n.Name)
+	self := n.Founding.IDOf(n.Name)
 	for i := range n.slots {
-		if p := paddock.Partition(i); n.Founding.places(p, self) {
-			batch.Set(slotKey(p), encode(numbers{self.foundingReplica()}), nil)
+		if p := paddock.Partition(i); n.Founding.Places(p, self) {
+			batch.Set(raftlog.SlotKey(p), disk.Encode(disk.Numbers{self.FoundingReplica()}), nil)
 		}
 	}
 	return n.panel.Own.Learn(n.ctx, witness.Founding(n.order.found.Founding), 0)

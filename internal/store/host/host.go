@@ -8,12 +8,13 @@
 // One more writes the logs of all groups, so they share their syncs. Each group
 // has an applier, which copies committed writes into the state at its leisure.
 // Whatever the groups have to say to a peer in one turn of the loop leaves in one envelope.
+// Package raftlog stores each log, and package roster says where replicas belong.
 //
 //	a write       raft_term.go, raft_group.go, raft_writer.go, raft_apply.go
 //	a read        raft_confirm.go
 //	an election   peers.go, raft_election.go
 //	a wrong row   compare.go
-//	a move        roster.go, steer.go, snapshot.go, slot.go
+//	a move        steer.go, snapshot.go, slot.go
 //	an old disk   disk_mark.go, disk_empty.go, disk_highwater.go, disk_gap.go, disk_attest.go, disk_wary.go, disk_lastcopy.go
 //	a backup      backup_cut.go, backup_backups.go, copies.go, parked.go, backup_revert.go
 //	a command     survey.go, orders.go, format.go, backup_restore.go, backup_salvage.go
@@ -42,6 +43,7 @@ import (
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 const ledgerFile = "witness"
@@ -53,7 +55,7 @@ type Config struct {
 	// Addr is as in store.Config.
 	Addr string
 	// Founding is the roster that the filesystem was made with.
-	Founding *Roster
+	Founding *roster.Roster
 	// ReplicasGrow is as in store.Config.
 	ReplicasGrow bool
 	// BlockServers are the addresses of those that share a seat on the panel of witnesses.
@@ -123,7 +125,7 @@ var errBehind = errors.New("this disk has lost entries that it once confirmed")
 // Open claims the data directory and registers the host's methods with the server.
 // If the disk is full, it waits for room until ctx ends.
 func Open(ctx context.Context, config Config) (*Host, error) {
-	founding := config.Founding.describe()
+	founding := config.Founding.Describe()
 	h := &Host{Config: config, fingerprint: xxhash.Sum64String(founding), metrics: newMetrics(config.Metrics)}
 	h.panel = witness.NewPanel(config.Pool, config.Name, config.BlockServers)
 	h.panel.AlsoSeat(config.SpreadBlockServers)
@@ -199,9 +201,9 @@ func (h *Host) openNode(ctx context.Context, behind bool) error {
 
 // startAfresh gives up a damaged disk, unless nobody else has what is on it.
 func (h *Host) startAfresh(ctx context.Context, damage error) error {
-	others := slices.Concat(h.Founding.addrsExcept(h.Name), h.Peers)
+	others := slices.Concat(h.Founding.AddrsExcept(h.Name), h.Peers)
 	if n := h.node.Load(); n != nil {
-		others = n.roster.addrsExcept(h.Name)
+		others = n.roster.AddrsExcept(h.Name)
 	}
 	if backup, _ := findBackup(h.Disk); backup != nil {
 		return h.park(damage, others, backup)
@@ -296,15 +298,15 @@ func (h *Host) handle() {
 }
 
 // Adopt makes a committed roster this server's, and soon every other's, unless it has a newer one.
-func (h *Host) Adopt(roster *Roster) {
+func (h *Host) Adopt(r *roster.Roster) {
 	n := h.node.Load()
-	n.post(func() { n.adopt(roster) })
+	n.post(func() { n.adopt(r) })
 }
 
 // Roster returns the newest roster that this server has heard of.
-func (h *Host) Roster(ctx context.Context) (*Roster, error) {
+func (h *Host) Roster(ctx context.Context) (*roster.Roster, error) {
 	n := h.node.Load()
-	return ask(ctx, n, func() *Roster { return n.roster })
+	return ask(ctx, n, func() *roster.Roster { return n.roster })
 }
 
 // Cramped reports whether a disk that holds p is nearly full.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 // Deletes reach a replica that the log has left behind only in a snapshot, and a nearly full disk may have no room
@@ -21,7 +23,7 @@ func (n *node) measureIfShort(p paddock.Partition, a *arrival) {
 	}
 	a.measuring, a.stagedBytes = true, a.staging.Bytes()
 	a.staging.Close()
-	a.staging = n.disk.Measure(stateSpan(p))
+	a.staging = n.disk.Measure(raftlog.StateSpan(p))
 }
 
 // judgeMeasured follows each chunk that is only measured. It refuses the snapshot at its last, or once it is too large.
@@ -47,7 +49,7 @@ func (n *node) judgeMeasured(ctx context.Context, c *chunk, slot *slot) error {
 // The second must leave the whole reserve and a margin, since an empty replica gets no part of the reserve.
 func (n *node) roomFor(p paddock.Partition, bytes int64) (beside, instead bool) {
 	total, free := n.disk.Usage()
-	replaced, err := n.disk.State.EstimateDiskUsage(stateSpan(p))
+	replaced, err := n.disk.State.EstimateDiskUsage(raftlog.StateSpan(p))
 	if err != nil || bytes > int64(replaced) {
 		return false, false
 	}
@@ -61,7 +63,7 @@ func (n *node) makeWay(c *chunk) (done <-chan struct{}) {
 		return nil
 	}
 	n.Log.Warn("there is no room to bring a replica up to date beside its old state, so that is deleted, and it will be copied afresh", "partition", p)
-	replica := n.self.newReplica(n.random)
+	replica := n.self.NewReplica(n.random)
 	return n.reopen(p, func() error {
 		if err := n.assign(p, replica); err != nil {
 			return err
@@ -75,18 +77,18 @@ func (n *node) makeWay(c *chunk) (done <-chan struct{}) {
 
 // isDispensable reports whether this server's replica ends before a committed entry that every other voter has,
 // and whether those are a majority and keep up. Two replicas cannot each find that of themselves.
-func (n *node) isDispensable(p paddock.Partition, committed position) bool {
+func (n *node) isDispensable(p paddock.Partition, committed raftlog.Position) bool {
 	leader := n.leaderOf(p)
-	if leader == nil || n.slots[p].group.log.end().Index >= committed.Index {
+	if leader == nil || n.slots[p].group.log.End().Index >= committed.Index {
 		return false
 	}
-	others := slices.DeleteFunc(slices.Clone(leader.Members.Voters), func(id uint64) bool { return serverOf(id) == n.self })
+	others := slices.DeleteFunc(slices.Clone(leader.Members.Voters), func(id uint64) bool { return roster.ServerOf(id) == n.self })
 	lacks := func(id uint64) bool {
 		if !n.isAlive(p, id) || slices.Contains(leader.Lagging, id) {
 			return true
 		}
-		ends := n.peer(serverOf(id)).report.Ends
-		return int(p) >= len(ends) || ends[p].Index < committed.Index || committed.isAfter(ends[p])
+		ends := n.peer(roster.ServerOf(id)).report.Ends
+		return int(p) >= len(ends) || ends[p].Index < committed.Index || committed.IsAfter(ends[p])
 	}
 	return len(others) >= 2 && !slices.ContainsFunc(others, lacks)
 }

@@ -6,16 +6,17 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 // The limit on arrays is also the limit on the bytes of an entry.
 //
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:16777216 maps:65536
-//msgp:vartuple envelope message entry report holding claim probe question chunk chunkReceipt digestRequest digest endings HighWater foundRequest restoreRequest takeOverRequest position progress membership Roster Server
+//msgp:vartuple envelope message report holding claim probe question chunk chunkReceipt digestRequest digest endings HighWater foundRequest restoreRequest takeOverRequest
 //msgp:replace paddock.Partition with:uint16
 //msgp:replace pb.MessageType with:int32
-//msgp:replace pb.EntryType with:int32
 
 var (
 	deliver    = wire.Method[envelope, wire.Empty]{ID: 110, Name: "host.Deliver", Roles: paddock.RoleServer}
@@ -30,38 +31,15 @@ var (
 	orderTakeOver = wire.Method[takeOverRequest, wire.Empty]{ID: 142, Name: "host.TakeOver", Roles: paddock.RoleAdmin}
 )
 
-// A ServerID is a server's place in the roster, counting from 1.
-type ServerID uint16
-
-// A Roster lists the metadata servers, and where each partition's replicas belong.
-// It is never changed in place.
-type Roster struct {
-	// Version is 0 at founding, and rises with each change.
-	Version uint64
-	Servers []Server
-	// Placement lists each partition's servers. The first should lead.
-	Placement [][]ServerID
-}
-
-// A Server is an entry in the roster. It stays there when it is removed, so that IDs stay put.
-type Server struct {
-	Name, Addr        string
-	Draining, Removed bool
-	// Lost is Draining that nobody asked for: the server has been down too long. It ends when the server is back.
-	Lost bool
-	// Renumbered counts the times that a server has changed its own address. See addresses.go.
-	Renumbered uint32
-}
-
 // An envelope is all that one server has to say to another in one turn of its loop.
 type envelope struct {
 	// Founding tells a server that was given other founders, and so would be of other groups.
 	Founding uint64
-	From     ServerID
+	From     roster.ServerID
 	Messages []message
 	Report   *report
 	// Roster is there only if the receiver may lack it.
-	Roster *Roster
+	Roster *roster.Roster
 	// Attested is news of how far the sender's replicas have attested.
 	Attested []holding
 	// Origin is the sender's witness.Founding.
@@ -75,14 +53,14 @@ type envelope struct {
 	View      witness.View
 	WholeView bool
 	// Renumbered goes with the whole view, and has the servers that have changed their own addresses.
-	Renumbered []Server
+	Renumbered []roster.Server
 }
 
 // A holding says where a replica's log ends.
 type holding struct {
 	Partition paddock.Partition
 	Replica   uint64
-	End       position
+	End       raftlog.Position
 }
 
 // A message is a Raft message.
@@ -94,13 +72,7 @@ type message struct {
 	Reject                       bool
 	RejectHint                   uint64
 	Context                      []byte
-	Entries                      []entry
-}
-
-type entry struct {
-	Term, Index uint64
-	Type        pb.EntryType
-	Data        []byte `msg:",zerocopy"`
+	Entries                      []raftlog.Entry
 }
 
 // A report is what each server tells every other at each tick. It stands in for
@@ -115,7 +87,7 @@ type report struct {
 	// Full means that the disk is short of room, and Unwell that the server should not lead.
 	Full, Unwell bool
 	// Ends has the last entry of each replica in Held, or zero while that is not known.
-	Ends []position
+	Ends []raftlog.Position
 	// WantsAttestations means that one of the server's leaders is short of followers.
 	WantsAttestations bool
 	// Hung is as in MemberStatus.
@@ -131,32 +103,18 @@ type report struct {
 type claim struct {
 	Partition    paddock.Partition
 	Leader, Term uint64
-	Members      membership
+	Members      roster.Membership
 	// Lagging are the members that lack entries which were committed a while ago.
 	Lagging   []uint64
 	Undecided int
 }
 
-// A membership is the replicas of a partition, as of the entry that last changed them.
-type membership struct {
-	Index            uint64
-	Voters, Learners []uint64
-}
-
-// A position names an entry of a log.
-type position struct{ Index, Term uint64 }
-
-// isAfter orders the ends of logs as an election does.
-func (a position) isAfter(b position) bool {
-	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
-}
-
 // endings is what a server holds, for a format, a salvage or a restore.
 type endings struct {
 	// Last has the last entry of its copy of each partition, whether or not that copy still votes.
-	Last []position
+	Last []raftlog.Position
 	// Runs has, for each partition, the last entry that is known to be committed, and then the last entry of each term that follows.
-	Runs [][]position
+	Runs [][]raftlog.Position
 	// Salvaging says that the server has begun a salvage, and not finished it.
 	Salvaging bool
 	// Voters are each partition's, as of its last entry.
@@ -165,7 +123,7 @@ type endings struct {
 	Name string
 	// Site is as in route.Map.
 	Site   []string
-	Roster *Roster
+	Roster *roster.Roster
 	// Judged says that the witnesses have spoken, and Current that the disk takes part as it is.
 	Judged, Current bool
 	// These are on the disk.
@@ -185,7 +143,7 @@ type endings struct {
 	// Unchanged says that its logs show that no user has changed anything since that backup.
 	Unchanged bool
 	// Renumbered has the servers that have told this one of their new addresses, whether or not its roster has them.
-	Renumbered []Server
+	Renumbered []roster.Server
 }
 
 // A HighWater says how far a server has got. It is zero for one that has never run. See disk_highwater.go.
@@ -204,7 +162,7 @@ type foundRequest struct{ Founding uint64 }
 
 type restoreRequest struct {
 	Incarnation uint64
-	Roster      *Roster
+	Roster      *roster.Roster
 	// Backup, unless it is zero, takes the place of the databases.
 	Backup uint64
 }
@@ -215,19 +173,9 @@ type takeOverRequest struct {
 	Uneven      bool
 }
 
-// progress is stored among a partition's keys, and changes in the same batch as they do.
-type progress struct {
-	// Replica is whose state this is. Any other replica on this server must take it to be empty.
-	Replica uint64
-	Applied position
-	Members membership
-	// Transplanted means that the state did not come from the replica's own log, as after a snapshot.
-	Transplanted bool
-}
-
 // A probe asks whether replicas have seen later terms. It comes back with only the questions whose answer is no.
 type probe struct {
-	From      ServerID
+	From      roster.ServerID
 	Serial    uint64
 	Questions []question
 }
@@ -241,7 +189,7 @@ type question struct {
 type chunk struct {
 	Partition paddock.Partition
 	// Progress is what the receiving replica's will be.
-	Progress progress
+	Progress raftlog.Progress
 	// Stream is the same for all chunks of a snapshot, and Number counts them from 0.
 	Stream, Number uint64
 	Writes         []byte `msg:",zerocopy"`
@@ -256,7 +204,7 @@ type digestRequest struct{ Partition paddock.Partition }
 // A digest is the hash of a replica's state as of an entry.
 type digest struct {
 	Replica uint64
-	At      position
+	At      raftlog.Position
 	Sum     uint64
 }
 
@@ -265,10 +213,10 @@ func pack(p paddock.Partition, m *pb.Message) message {
 		Partition: p, Type: m.GetType(), From: m.GetFrom(), To: m.GetTo(),
 		Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
 		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Context: m.GetContext(),
-		Entries: make([]entry, len(m.GetEntries())),
+		Entries: make([]raftlog.Entry, len(m.GetEntries())),
 	}
 	for i, e := range m.GetEntries() {
-		packed.Entries[i] = entry{e.GetTerm(), e.GetIndex(), e.GetType(), e.GetData()}
+		packed.Entries[i] = raftlog.Entry{Term: e.GetTerm(), Index: e.GetIndex(), Type: e.GetType(), Data: e.GetData()}
 	}
 	return packed
 }
@@ -276,15 +224,11 @@ func pack(p paddock.Partition, m *pb.Message) message {
 func (m *message) unpack() *pb.Message {
 	entries := make([]*pb.Entry, len(m.Entries))
 	for i := range m.Entries {
-		entries[i] = m.Entries[i].unpack()
+		entries[i] = m.Entries[i].Unpack()
 	}
 	return &pb.Message{
 		Type: &m.Type, From: &m.From, To: &m.To,
 		Term: &m.Term, LogTerm: &m.LogTerm, Index: &m.Index, Commit: &m.Commit,
 		Reject: &m.Reject, RejectHint: &m.RejectHint, Context: m.Context, Entries: entries,
 	}
-}
-
-func (e *entry) unpack() *pb.Entry {
-	return &pb.Entry{Term: &e.Term, Index: &e.Index, Type: &e.Type, Data: e.Data}
 }

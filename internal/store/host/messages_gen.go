@@ -4,6 +4,8 @@ package host
 
 import (
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 	"github.com/tinylib/msgp/msgp"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -109,260 +111,6 @@ func (z *HighWater) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *HighWater) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Roster) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Version)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Servers)))
-	for za0001 := range z.Servers {
-		o, err = z.Servers[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Servers", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Placement)))
-	for za0002 := range z.Placement {
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Placement[za0002])))
-		for za0003 := range z.Placement[za0002] {
-			o = msgp.AppendUint16(o, uint16(z.Placement[za0002][za0003]))
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Roster) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Version")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Servers")
-			return
-		}
-		if zb0002 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Servers) >= int(zb0002) {
-			z.Servers = (z.Servers)[:zb0002]
-		} else {
-			z.Servers = make([]Server, zb0002)
-		}
-		for za0001 := range z.Servers {
-			bts, err = z.Servers[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Servers", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Placement")
-			return
-		}
-		if zb0003 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Placement) >= int(zb0003) {
-			z.Placement = (z.Placement)[:zb0003]
-		} else {
-			z.Placement = make([][]ServerID, zb0003)
-		}
-		for za0002 := range z.Placement {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Placement", za0002)
-				return
-			}
-			if zb0004 > z2c18a699limitArrays {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if cap(z.Placement[za0002]) >= int(zb0004) {
-				z.Placement[za0002] = (z.Placement[za0002])[:zb0004]
-			} else {
-				z.Placement[za0002] = make([]ServerID, zb0004)
-			}
-			for za0003 := range z.Placement[za0002] {
-				{
-					var zb0005 uint16
-					zb0005, bts, err = msgp.ReadUint16Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Placement", za0002, za0003)
-						return
-					}
-					z.Placement[za0002][za0003] = ServerID(zb0005)
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Roster) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Servers {
-		s += z.Servers[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Placement {
-		s += msgp.ArrayHeaderSize + (len(z.Placement[za0002]) * (msgp.Uint16Size))
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Server) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
-	o = msgp.AppendString(o, z.Name)
-	o = msgp.AppendString(o, z.Addr)
-	o = msgp.AppendBool(o, z.Draining)
-	o = msgp.AppendBool(o, z.Removed)
-	o = msgp.AppendBool(o, z.Lost)
-	o = msgp.AppendUint32(o, z.Renumbered)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Server) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Name, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Name")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Addr, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Addr")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Draining, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Draining")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Removed, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Removed")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Lost, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lost")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Renumbered, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Renumbered")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Server) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Addr) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z ServerID) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	o = msgp.AppendUint16(o, uint16(z))
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *ServerID) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	{
-		var zb0001 uint16
-		zb0001, bts, err = msgp.ReadUint16Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err)
-			return
-		}
-		(*z) = ServerID(zb0001)
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z ServerID) Msgsize() (s int) {
-	s = msgp.Uint16Size
 	return
 }
 
@@ -641,10 +389,11 @@ func (z *digest) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Replica)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.At.Index)
-	o = msgp.AppendUint64(o, z.At.Term)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
 	o = msgp.AppendUint64(o, z.Sum)
 	return
 }
@@ -666,36 +415,10 @@ func (z *digest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.At.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "At")
 			return
-		}
-		for zb0002 > 0 {
-			z.At.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "At", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.At.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "At", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -722,7 +445,7 @@ func (z *digest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *digest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + z.At.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -781,19 +504,21 @@ func (z *endings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Last)))
 	for za0001 := range z.Last {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Last[za0001].Index)
-		o = msgp.AppendUint64(o, z.Last[za0001].Term)
+		o, err = z.Last[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Last", za0001)
+			return
+		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Runs)))
 	for za0002 := range z.Runs {
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Runs[za0002])))
 		for za0003 := range z.Runs[za0002] {
-			// array header, size 2
-			o = append(o, 0x92)
-			o = msgp.AppendUint64(o, z.Runs[za0002][za0003].Index)
-			o = msgp.AppendUint64(o, z.Runs[za0002][za0003].Term)
+			o, err = z.Runs[za0002][za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs", za0002, za0003)
+				return
+			}
 		}
 	}
 	o = msgp.AppendBool(o, z.Salvaging)
@@ -889,106 +614,54 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Last) >= int(zb0002) {
 			z.Last = (z.Last)[:zb0002]
 		} else {
-			z.Last = make([]position, zb0002)
+			z.Last = make([]raftlog.Position, zb0002)
 		}
 		for za0001 := range z.Last {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Last[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Last", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Last[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Last", za0001, "Index")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Last[za0001].Term, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Last", za0001, "Term")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Runs")
 			return
 		}
-		if zb0004 > z2c18a699limitArrays {
+		if zb0003 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Runs) >= int(zb0004) {
-			z.Runs = (z.Runs)[:zb0004]
+		if cap(z.Runs) >= int(zb0003) {
+			z.Runs = (z.Runs)[:zb0003]
 		} else {
-			z.Runs = make([][]position, zb0004)
+			z.Runs = make([][]raftlog.Position, zb0003)
 		}
 		for za0002 := range z.Runs {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Runs", za0002)
 				return
 			}
-			if zb0005 > z2c18a699limitArrays {
+			if zb0004 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Runs[za0002]) >= int(zb0005) {
-				z.Runs[za0002] = (z.Runs[za0002])[:zb0005]
+			if cap(z.Runs[za0002]) >= int(zb0004) {
+				z.Runs[za0002] = (z.Runs[za0002])[:zb0004]
 			} else {
-				z.Runs[za0002] = make([]position, zb0005)
+				z.Runs[za0002] = make([]raftlog.Position, zb0004)
 			}
 			for za0003 := range z.Runs[za0002] {
-				var zb0006 uint32
-				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				bts, err = z.Runs[za0002][za0003].UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Runs", za0002, za0003)
 					return
-				}
-				for zb0006 > 0 {
-					z.Runs[za0002][za0003].Index, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Runs", za0002, za0003, "Index")
-						return
-					}
-					if zb0006--; zb0006 == 0 {
-						break
-					}
-					z.Runs[za0002][za0003].Term, bts, err = msgp.ReadUint64Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Runs", za0002, za0003, "Term")
-						return
-					}
-					if zb0006--; zb0006 == 0 {
-						break
-					}
-					for ; zb0006 > 0; zb0006-- {
-						bts, err = msgp.Skip(bts)
-						if err != nil {
-							err = msgp.WrapError(err)
-							return
-						}
-					}
 				}
 			}
 		}
@@ -1003,36 +676,36 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Voters")
 			return
 		}
-		if zb0007 > z2c18a699limitArrays {
+		if zb0005 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Voters) >= int(zb0007) {
-			z.Voters = (z.Voters)[:zb0007]
+		if cap(z.Voters) >= int(zb0005) {
+			z.Voters = (z.Voters)[:zb0005]
 		} else {
-			z.Voters = make([][]uint64, zb0007)
+			z.Voters = make([][]uint64, zb0005)
 		}
 		for za0004 := range z.Voters {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Voters", za0004)
 				return
 			}
-			if zb0008 > z2c18a699limitArrays {
+			if zb0006 > z2c18a699limitArrays {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if cap(z.Voters[za0004]) >= int(zb0008) {
-				z.Voters[za0004] = (z.Voters[za0004])[:zb0008]
+			if cap(z.Voters[za0004]) >= int(zb0006) {
+				z.Voters[za0004] = (z.Voters[za0004])[:zb0006]
 			} else {
-				z.Voters[za0004] = make([]uint64, zb0008)
+				z.Voters[za0004] = make([]uint64, zb0006)
 			}
 			for za0005 := range z.Voters[za0004] {
 				z.Voters[za0004][za0005], bts, err = msgp.ReadUint64Bytes(bts)
@@ -1053,20 +726,20 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Site")
 			return
 		}
-		if zb0009 > z2c18a699limitArrays {
+		if zb0007 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Site) >= int(zb0009) {
-			z.Site = (z.Site)[:zb0009]
+		if cap(z.Site) >= int(zb0007) {
+			z.Site = (z.Site)[:zb0007]
 		} else {
-			z.Site = make([]string, zb0009)
+			z.Site = make([]string, zb0007)
 		}
 		for za0006 := range z.Site {
 			z.Site[za0006], bts, err = msgp.ReadStringBytes(bts)
@@ -1086,7 +759,7 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Roster = nil
 		} else {
 			if z.Roster == nil {
-				z.Roster = new(Roster)
+				z.Roster = new(roster.Roster)
 			}
 			bts, err = z.Roster.UnmarshalMsg(bts)
 			if err != nil {
@@ -1153,26 +826,26 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Heard")
 			return
 		}
-		if zb0010 > z2c18a699limitMaps {
+		if zb0008 > z2c18a699limitMaps {
 			err = msgp.ErrLimitExceeded
 			return
 		}
 		if z.Heard == nil {
-			z.Heard = make(map[string]uint64, zb0010)
+			z.Heard = make(map[string]uint64, zb0008)
 		} else if len(z.Heard) > 0 {
 			clear(z.Heard)
 		}
 		var field []byte
 		_ = field
-		for zb0010 > 0 {
+		for zb0008 > 0 {
 			var za0008 uint64
-			zb0010--
+			zb0008--
 			var za0007 string
 			za0007, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
@@ -1248,20 +921,20 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0011 uint32
-		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Renumbered")
 			return
 		}
-		if zb0011 > z2c18a699limitArrays {
+		if zb0009 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Renumbered) >= int(zb0011) {
-			z.Renumbered = (z.Renumbered)[:zb0011]
+		if cap(z.Renumbered) >= int(zb0009) {
+			z.Renumbered = (z.Renumbered)[:zb0009]
 		} else {
-			z.Renumbered = make([]Server, zb0011)
+			z.Renumbered = make([]roster.Server, zb0009)
 		}
 		for za0009 := range z.Renumbered {
 			bts, err = z.Renumbered[za0009].UnmarshalMsg(bts)
@@ -1287,9 +960,16 @@ func (z *endings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *endings) Msgsize() (s int) {
-	s = 3 + msgp.ArrayHeaderSize + (len(z.Last) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	s = 3 + msgp.ArrayHeaderSize
+	for za0001 := range z.Last {
+		s += z.Last[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Runs {
-		s += msgp.ArrayHeaderSize + (len(z.Runs[za0002]) * (12 + msgp.Uint64Size + msgp.Uint64Size))
+		s += msgp.ArrayHeaderSize
+		for za0003 := range z.Runs[za0002] {
+			s += z.Runs[za0002][za0003].Msgsize()
+		}
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0004 := range z.Voters {
@@ -1325,98 +1005,16 @@ func (z *endings) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *entry) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.Term)
-	o = msgp.AppendUint64(o, z.Index)
-	o = msgp.AppendInt32(o, int32(z.Type))
-	o = msgp.AppendBytes(o, z.Data)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *entry) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Term")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Index")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		{
-			var zb0002 int32
-			zb0002, bts, err = msgp.ReadInt32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Type")
-				return
-			}
-			z.Type = pb.EntryType(zb0002)
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadBytesHeader(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Data")
-			return
-		}
-		if zb0003 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if uint32(len(bts)) < zb0003 {
-			err = msgp.ErrShortBytes
-			return
-		}
-		z.Data = bts[:zb0003]
-		bts = bts[zb0003:]
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *entry) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Int32Size + msgp.BytesPrefixSize + len(z.Data)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 14
 	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.Founding)
-	o = msgp.AppendUint16(o, uint16(z.From))
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Messages)))
 	for za0001 := range z.Messages {
 		o, err = z.Messages[za0001].MarshalMsg(o)
@@ -1445,9 +1043,13 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Attested)))
 	for za0002 := range z.Attested {
-		o, err = z.Attested[za0002].MarshalMsg(o)
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint16(o, uint16(z.Attested[za0002].Partition))
+		o = msgp.AppendUint64(o, z.Attested[za0002].Replica)
+		o, err = z.Attested[za0002].End.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Attested", za0002)
+			err = msgp.WrapError(err, "Attested", za0002, "End")
 			return
 		}
 	}
@@ -1494,32 +1096,28 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0002 uint16
-			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "From")
-				return
-			}
-			z.From = ServerID(zb0002)
+		bts, err = z.From.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Messages")
 			return
 		}
-		if zb0003 > z2c18a699limitArrays {
+		if zb0002 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Messages) >= int(zb0003) {
-			z.Messages = (z.Messages)[:zb0003]
+		if cap(z.Messages) >= int(zb0002) {
+			z.Messages = (z.Messages)[:zb0002]
 		} else {
-			z.Messages = make([]message, zb0003)
+			z.Messages = make([]message, zb0002)
 		}
 		for za0001 := range z.Messages {
 			bts, err = z.Messages[za0001].UnmarshalMsg(bts)
@@ -1558,7 +1156,7 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Roster = nil
 		} else {
 			if z.Roster == nil {
-				z.Roster = new(Roster)
+				z.Roster = new(roster.Roster)
 			}
 			bts, err = z.Roster.UnmarshalMsg(bts)
 			if err != nil {
@@ -1569,26 +1167,64 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Attested")
 			return
 		}
-		if zb0004 > z2c18a699limitArrays {
+		if zb0003 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Attested) >= int(zb0004) {
-			z.Attested = (z.Attested)[:zb0004]
+		if cap(z.Attested) >= int(zb0003) {
+			z.Attested = (z.Attested)[:zb0003]
 		} else {
-			z.Attested = make([]holding, zb0004)
+			z.Attested = make([]holding, zb0003)
 		}
 		for za0002 := range z.Attested {
-			bts, err = z.Attested[za0002].UnmarshalMsg(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Attested", za0002)
 				return
+			}
+			for zb0004 > 0 {
+				{
+					var zb0005 uint16
+					zb0005, bts, err = msgp.ReadUint16Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Attested", za0002, "Partition")
+						return
+					}
+					z.Attested[za0002].Partition = paddock.Partition(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Attested[za0002].Replica, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Attested", za0002, "Replica")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Attested[za0002].End.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Attested", za0002, "End")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1650,20 +1286,20 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Renumbered")
 			return
 		}
-		if zb0005 > z2c18a699limitArrays {
+		if zb0006 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Renumbered) >= int(zb0005) {
-			z.Renumbered = (z.Renumbered)[:zb0005]
+		if cap(z.Renumbered) >= int(zb0006) {
+			z.Renumbered = (z.Renumbered)[:zb0006]
 		} else {
-			z.Renumbered = make([]Server, zb0005)
+			z.Renumbered = make([]roster.Server, zb0006)
 		}
 		for za0003 := range z.Renumbered {
 			bts, err = z.Renumbered[za0003].UnmarshalMsg(bts)
@@ -1689,7 +1325,7 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *envelope) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint16Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint64Size + z.From.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Messages {
 		s += z.Messages[za0001].Msgsize()
 	}
@@ -1705,7 +1341,7 @@ func (z *envelope) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Attested {
-		s += z.Attested[za0002].Msgsize()
+		s += 1 + msgp.Uint16Size + msgp.Uint64Size + z.Attested[za0002].End.Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Addr) + msgp.Uint64Size + z.Seen.Msgsize() + z.View.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0003 := range z.Renumbered {
@@ -1765,10 +1401,11 @@ func (z *holding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x93)
 	o = msgp.AppendUint16(o, uint16(z.Partition))
 	o = msgp.AppendUint64(o, z.Replica)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.End.Index)
-	o = msgp.AppendUint64(o, z.End.Term)
+	o, err = z.End.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
 	return
 }
 
@@ -1801,36 +1438,10 @@ func (z *holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.End.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "End")
 			return
-		}
-		for zb0003 > 0 {
-			z.End.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "End", "Index")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.End.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "End", "Term")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1849,109 +1460,7 @@ func (z *holding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *holding) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *membership) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Index)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
-	for za0001 := range z.Voters {
-		o = msgp.AppendUint64(o, z.Voters[za0001])
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Learners)))
-	for za0002 := range z.Learners {
-		o = msgp.AppendUint64(o, z.Learners[za0002])
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *membership) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Index")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Voters")
-			return
-		}
-		if zb0002 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Voters) >= int(zb0002) {
-			z.Voters = (z.Voters)[:zb0002]
-		} else {
-			z.Voters = make([]uint64, zb0002)
-		}
-		for za0001 := range z.Voters {
-			z.Voters[za0001], bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Voters", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Learners")
-			return
-		}
-		if zb0003 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Learners) >= int(zb0003) {
-			z.Learners = (z.Learners)[:zb0003]
-		} else {
-			z.Learners = make([]uint64, zb0003)
-		}
-		for za0002 := range z.Learners {
-			z.Learners[za0002], bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Learners", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *membership) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Learners) * (msgp.Uint64Size))
+	s = 1 + msgp.Uint16Size + msgp.Uint64Size + z.End.Msgsize()
 	return
 }
 
@@ -2116,7 +1625,7 @@ func (z *message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Entries) >= int(zb0005) {
 			z.Entries = (z.Entries)[:zb0005]
 		} else {
-			z.Entries = make([]entry, zb0005)
+			z.Entries = make([]raftlog.Entry, zb0005)
 		}
 		for za0001 := range z.Entries {
 			bts, err = z.Entries[za0001].UnmarshalMsg(bts)
@@ -2150,64 +1659,15 @@ func (z *message) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z position) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Index)
-	o = msgp.AppendUint64(o, z.Term)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *position) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Index")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Term")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z position) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *probe) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
-	o = msgp.AppendUint16(o, uint16(z.From))
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
 	o = msgp.AppendUint64(o, z.Serial)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Questions)))
 	for za0001 := range z.Questions {
@@ -2229,14 +1689,10 @@ func (z *probe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		{
-			var zb0002 uint16
-			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "From")
-				return
-			}
-			z.From = ServerID(zb0002)
+		bts, err = z.From.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2249,20 +1705,20 @@ func (z *probe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Questions")
 			return
 		}
-		if zb0003 > z2c18a699limitArrays {
+		if zb0002 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Questions) >= int(zb0003) {
-			z.Questions = (z.Questions)[:zb0003]
+		if cap(z.Questions) >= int(zb0002) {
+			z.Questions = (z.Questions)[:zb0002]
 		} else {
-			z.Questions = make([]question, zb0003)
+			z.Questions = make([]question, zb0002)
 		}
 		for za0001 := range z.Questions {
 			bts, err = z.Questions[za0001].UnmarshalMsg(bts)
@@ -2288,114 +1744,10 @@ func (z *probe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *probe) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.From.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Questions {
 		s += z.Questions[za0001].Msgsize()
 	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *progress) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
-	o = msgp.AppendUint64(o, z.Replica)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Applied.Index)
-	o = msgp.AppendUint64(o, z.Applied.Term)
-	o, err = z.Members.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Members")
-		return
-	}
-	o = msgp.AppendBool(o, z.Transplanted)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Replica, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Replica")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Applied")
-			return
-		}
-		for zb0002 > 0 {
-			z.Applied.Index, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Applied", "Index")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Applied.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Applied", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Members.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Members")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Transplanted, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Transplanted")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *progress) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -2497,10 +1849,11 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Unwell)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ends)))
 	for za0003 := range z.Ends {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Ends[za0003].Index)
-		o = msgp.AppendUint64(o, z.Ends[za0003].Term)
+		o, err = z.Ends[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ends", za0003)
+			return
+		}
 	}
 	o = msgp.AppendBool(o, z.WantsAttestations)
 	o = msgp.AppendBool(o, z.Hung)
@@ -2617,39 +1970,13 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Ends) >= int(zb0004) {
 			z.Ends = (z.Ends)[:zb0004]
 		} else {
-			z.Ends = make([]position, zb0004)
+			z.Ends = make([]raftlog.Position, zb0004)
 		}
 		for za0003 := range z.Ends {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Ends[za0003].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Ends", za0003)
 				return
-			}
-			for zb0005 > 0 {
-				z.Ends[za0003].Index, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Ends", za0003, "Index")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Ends[za0003].Term, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Ends", za0003, "Term")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2687,20 +2014,20 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Sizes")
 			return
 		}
-		if zb0006 > z2c18a699limitArrays {
+		if zb0005 > z2c18a699limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Sizes) >= int(zb0006) {
-			z.Sizes = (z.Sizes)[:zb0006]
+		if cap(z.Sizes) >= int(zb0005) {
+			z.Sizes = (z.Sizes)[:zb0005]
 		} else {
-			z.Sizes = make([]int64, zb0006)
+			z.Sizes = make([]int64, zb0005)
 		}
 		for za0004 := range z.Sizes {
 			z.Sizes[za0004], bts, err = msgp.ReadInt64Bytes(bts)
@@ -2730,7 +2057,11 @@ func (z *report) Msgsize() (s int) {
 	for za0002 := range z.Claims {
 		s += z.Claims[za0002].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Ends) * (12 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Int64Size))
+	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Ends {
+		s += z.Ends[za0003].Msgsize()
+	}
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Int64Size))
 	return
 }
 
@@ -2778,7 +2109,7 @@ func (z *restoreRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Roster = nil
 		} else {
 			if z.Roster == nil {
-				z.Roster = new(Roster)
+				z.Roster = new(roster.Roster)
 			}
 			bts, err = z.Roster.UnmarshalMsg(bts)
 			if err != nil {

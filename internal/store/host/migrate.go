@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 )
 
 // migrate brings the rows in the state, and those in the logs' entries, to paddock.Format.
@@ -19,7 +20,7 @@ func (h *Host) migrate(ctx context.Context, d *disk.Disk) error {
 
 // migrateLineage gives one to a disk of format 1, which kept its starts in the witness's ledger.
 func (h *Host) migrateLineage(d *disk.Disk) error {
-	mark, err := loadNumber(d.Log, markKey)
+	mark, err := disk.LoadNumber(d.Log, markKey)
 	if err != nil || mark == 0 {
 		return err
 	}
@@ -27,20 +28,20 @@ func (h *Host) migrateLineage(d *disk.Disk) error {
 		return err
 	}
 	batch := d.Log.NewBatch()
-	batch.Set(lineageKey, encode(h.panel.Own.Format1Lineage(h.Name, mark)), nil)
-	batch.Set(notedKey, encode(numbers{neverNoted}), nil) // format 1 did not always keep a note
+	batch.Set(lineageKey, disk.Encode(h.panel.Own.Format1Lineage(h.Name, mark)), nil)
+	batch.Set(notedKey, disk.Encode(disk.Numbers{neverNoted}), nil) // format 1 did not always keep a note
 	return d.Log.Commit(batch, pebble.Sync)
 }
 
 func (h *Host) migrateEntry(from int, key, value []byte) []byte {
-	var e entry
-	if !isEntryKey(key) || decode(value, &e) != nil || !hasWrites(e.unpack()) {
+	var e raftlog.Entry
+	if !raftlog.IsEntryKey(key) || disk.Decode(value, &e) != nil || !raftlog.HasWrites(e.Unpack()) {
 		return value
 	}
-	migrated, err := Writes(e.Data).migrated(from, h.MigrateRow)
+	migrated, err := raftlog.Writes(e.Data).Migrated(from, h.MigrateRow)
 	if err != nil {
 		return value // the replica finds the damage when it reads the entry
 	}
 	e.Data = migrated
-	return encode(&e)
+	return disk.Encode(&e)
 }

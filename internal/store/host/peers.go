@@ -11,6 +11,8 @@ import (
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 const (
@@ -29,7 +31,7 @@ const (
 // A peer is another metadata server.
 type peer struct {
 	// us is this server's ID.
-	us     ServerID
+	us     roster.ServerID
 	name   string
 	addr   string
 	client *wire.Client
@@ -51,7 +53,7 @@ type peer struct {
 }
 
 // peer returns nil for this server, and for one that is not in the roster. Any goroutine may call it.
-func (n *node) peer(id ServerID) *peer {
+func (n *node) peer(id roster.ServerID) *peer {
 	if peers := *n.peers.Load(); int(id) < len(peers) {
 		return peers[id]
 	}
@@ -74,7 +76,7 @@ func (p *peer) judge(now, patience tick) {
 func (p *peer) isTrusted(now tick) bool { return p.wellSince != 0 && now-p.wellSince >= p.probation }
 
 // heldBy returns the ID of the server's replica of p, as last reported, or zero.
-func (n *node) heldBy(id ServerID, p paddock.Partition) uint64 {
+func (n *node) heldBy(id roster.ServerID, p paddock.Partition) uint64 {
 	if id == n.self {
 		return n.slots[p].replica
 	}
@@ -84,14 +86,14 @@ func (n *node) heldBy(id ServerID, p paddock.Partition) uint64 {
 	return 0
 }
 
-func (n *node) isUp(id ServerID) bool {
+func (n *node) isUp(id roster.ServerID) bool {
 	peer := n.peer(id)
 	return id == n.self || peer != nil && peer.up
 }
 
 // isAlive reports whether the replica's server is up and still holds it.
 func (n *node) isAlive(p paddock.Partition, replica uint64) bool {
-	return n.isUp(serverOf(replica)) && n.heldBy(serverOf(replica), p) == replica
+	return n.isUp(roster.ServerOf(replica)) && n.heldBy(roster.ServerOf(replica), p) == replica
 }
 
 // judgePeers runs at each tick.
@@ -137,26 +139,26 @@ func (h *Host) StandAside(length time.Duration) {
 }
 
 // adopt takes up a roster if it is newer, and saves it so that a restart can find the other servers.
-func (n *node) adopt(roster *Roster) {
-	if roster.Version <= n.roster.Version || len(roster.Placement) != len(n.slots) {
+func (n *node) adopt(r *roster.Roster) {
+	if r.Version <= n.roster.Version || len(r.Placement) != len(n.slots) {
 		return
 	}
-	n.keepRoster(roster.withAddresses(n.roster.Servers))
+	n.keepRoster(r.WithAddresses(n.roster.Servers))
 }
 
-func (n *node) keepRoster(roster *Roster) {
-	n.useRoster(roster)
+func (n *node) keepRoster(r *roster.Roster) {
+	n.useRoster(r)
 	n.announce = true // a server that has just been added is up from now on
 	n.rosterChanged.Ring()
 	// If two saves pass each other, the peers will bring the newer roster back.
-	n.work(func() error { return n.saveRoster(roster, pebble.Sync) })
+	n.work(func() error { return n.saveRoster(r, pebble.Sync) })
 }
 
-func (n *node) useRoster(roster *Roster) {
-	n.roster, n.self = roster, roster.idOf(n.Name)
-	peers := make([]*peer, len(roster.Servers)+1)
-	for i, server := range roster.Servers {
-		id := ServerID(i + 1)
+func (n *node) useRoster(r *roster.Roster) {
+	n.roster, n.self = r, r.IDOf(n.Name)
+	peers := make([]*peer, len(r.Servers)+1)
+	for i, server := range r.Servers {
+		id := roster.ServerID(i + 1)
 		if known := n.peer(id); server.Removed || id == n.self {
 			continue
 		} else if known != nil && known.us == n.self && known.addr == server.Addr && known.name == server.Name {
@@ -166,7 +168,7 @@ func (n *node) useRoster(roster *Roster) {
 		}
 	}
 	n.peers.Store(&peers)
-	n.seated.Store(roster)
+	n.seated.Store(r)
 	n.reseat.Ring()
 	for p := range n.slots {
 		if g := n.slots[p].group; g != nil && g.term != nil {
@@ -177,14 +179,14 @@ func (n *node) useRoster(roster *Roster) {
 }
 
 func (n *node) publishRoutes() {
-	routes := &route.Map{Servers: n.roster.addrsExcept(""), Leads: make([]route.Lead, len(n.slots))}
-	routes.Site = slices.Concat(n.Founding.addrsExcept(""), n.BlockServers)
+	routes := &route.Map{Servers: n.roster.AddrsExcept(""), Leads: make([]route.Lead, len(n.slots))}
+	routes.Site = slices.Concat(n.Founding.AddrsExcept(""), n.BlockServers)
 	if len(n.roster.Placement) > 0 {
 		routes.Replicas = n.roster.Replicas()
 	}
 	for p := range n.slots {
 		claim := &n.slots[p].claim
-		if id := serverOf(claim.Leader); id != 0 && int(id) <= len(n.roster.Servers) {
+		if id := roster.ServerOf(claim.Leader); id != 0 && int(id) <= len(n.roster.Servers) {
 			routes.Leads[p] = route.Lead{Addr: n.roster.Servers[id-1].Addr, Term: claim.Term}
 		}
 	}
@@ -193,13 +195,13 @@ func (n *node) publishRoutes() {
 }
 
 func (n *node) send(p paddock.Partition, m *pb.Message) {
-	peer := n.peer(serverOf(m.GetTo()))
+	peer := n.peer(roster.ServerOf(m.GetTo()))
 	if peer == nil {
 		return
 	}
 	peer.outbox = append(peer.outbox, pack(p, m))
 	for _, e := range m.GetEntries() {
-		peer.outboxBytes += sizeOf(e)
+		peer.outboxBytes += raftlog.SizeOf(e)
 	}
 	if peer.outboxBytes >= envelopeBytes {
 		n.sendEnvelope(peer, nil)
@@ -226,7 +228,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 	e.Incarnation, e.Seen = n.incarnation.Load(), view.Seen[to.name]
 	e.WholeView = !to.up || news != nil && n.now%second == 0
 	if e.WholeView {
-		e.View, e.Renumbered = view, n.roster.renumbered()
+		e.View, e.Renumbered = view, n.roster.Renumbered()
 	} else if news != nil {
 		e.View.Seen = view.Seen
 	}
@@ -255,7 +257,7 @@ func (n *node) report() *report {
 	if !n.started {
 		return r
 	}
-	r.Held, r.Ends = make([]uint64, len(n.slots)), make([]position, len(n.slots))
+	r.Held, r.Ends = make([]uint64, len(n.slots)), make([]raftlog.Position, len(n.slots))
 	for p := range n.slots {
 		if !n.standingBy {
 			r.Held[p] = n.slots[p].replica
@@ -264,7 +266,7 @@ func (n *node) report() *report {
 		if g == nil {
 			continue
 		}
-		if r.Ends[p] = g.log.end(); g.leading {
+		if r.Ends[p] = g.log.End(); g.leading {
 			r.Claims = append(r.Claims, g.claim())
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 const (
@@ -30,12 +32,12 @@ const (
 // An applyJob is committed entries to apply, or else a position up to which the log may go.
 type applyJob struct {
 	entries   []*pb.Entry
-	progress  progress
+	progress  raftlog.Progress
 	term      *Term // nil unless the entries are this server's own proposals
 	through   Seq   // the term's last among them
 	responses []*pb.Message
 
-	truncate position
+	truncate raftlog.Position
 }
 
 // queueApply confirms committed entries to their writers, and gives them to the applier.
@@ -44,19 +46,19 @@ func (g *group) queueApply(m *pb.Message) {
 	// A term cannot begin, nor the members change again, until the state has caught up.
 	awaited := g.leading && g.term == nil
 	for _, e := range job.entries {
-		job.progress.Applied = position{e.GetIndex(), e.GetTerm()}
+		job.progress.Applied = raftlog.Position{Index: e.GetIndex(), Term: e.GetTerm()}
 		if e.GetType() == pb.EntryConfChange {
 			g.changeMembers(e)
 			awaited = g.leading
-		} else if g.term != nil && hasWrites(e) {
+		} else if g.term != nil && raftlog.HasWrites(e) {
 			g.term.commit()
 		}
-		g.unappliedBytes += sizeOf(e)
-		if g.sinceCheckpoint += sizeOf(e); g.sinceCheckpoint >= g.node.logBytes/keptCheckpoints {
+		g.unappliedBytes += raftlog.SizeOf(e)
+		if g.sinceCheckpoint += raftlog.SizeOf(e); g.sinceCheckpoint >= g.node.logBytes/keptCheckpoints {
 			g.checkpoints, g.sinceCheckpoint = append(g.checkpoints, job.progress.Applied), 0
 		}
 	}
-	job.progress.Replica, job.progress.Members = g.id, g.log.progress.Members
+	job.progress.Replica, job.progress.Members = g.id, g.log.Progress.Members
 	if g.term != nil {
 		job.through = g.term.Committed()
 	}
@@ -80,9 +82,9 @@ func (g *group) changeMembers(e *pb.Entry) {
 		return
 	}
 	conf := g.raw.ApplyConfChange(&change)
-	g.log.progress.Members = membership{e.GetIndex(), conf.GetVoters(), conf.GetLearners()}
+	g.log.Progress.Members = roster.Membership{Index: e.GetIndex(), Voters: conf.GetVoters(), Learners: conf.GetLearners()}
 	// A restart must not go back to members whose majority may be gone by then.
-	g.write(logWrite{hard: g.log.hard})
+	g.write(logWrite{hard: g.log.Hard})
 	if g.term != nil {
 		g.term.setVoters(g.otherVoters())
 	}
@@ -95,7 +97,7 @@ func (g *group) changeMembers(e *pb.Entry) {
 // apply is the applier. Only the disk's failure stops it before ctx does.
 func (g *group) apply(ctx context.Context) {
 	var jobs []applyJob
-	var gathered writeSet
+	var gathered raftlog.WriteSet
 	for {
 		select {
 		case <-g.applyJobs.Bell:
@@ -127,14 +129,14 @@ func (g *group) watchApplier() {
 	}
 }
 
-func (g *group) applyAll(jobs []applyJob, gathered *writeSet) error {
+func (g *group) applyAll(jobs []applyJob, gathered *raftlog.WriteSet) error {
 	var all applyJob
 	for _, job := range jobs {
 		if len(job.entries) == 0 {
 			all.truncate = job.truncate
 			continue
 		}
-		if err := gathered.add(job.entries); err != nil {
+		if err := gathered.Add(job.entries); err != nil {
 			return err
 		}
 		all.term, all.through = job.term, job.through // any earlier term is over, and its waiters have been told
@@ -142,8 +144,8 @@ func (g *group) applyAll(jobs []applyJob, gathered *writeSet) error {
 	}
 	if len(all.responses) > 0 {
 		state := g.node.disk.State
-		batch := gathered.drain(state.NewBatch())
-		batch.Set(progressKey(g.partition), encode(&all.progress), nil)
+		batch := gathered.Drain(state.NewBatch())
+		batch.Set(raftlog.ProgressKey(g.partition), disk.Encode(&all.progress), nil)
 		if err := state.Commit(batch, pebble.NoSync); err != nil {
 			return err
 		}
@@ -162,10 +164,10 @@ func (g *group) applyAll(jobs []applyJob, gathered *writeSet) error {
 func (g *group) trimLog() {
 	for len(g.checkpoints) > keptCheckpoints {
 		oldest := g.checkpoints[0]
-		if oldest.Index > g.log.progress.Applied.Index || g.isAwaited(oldest.Index) {
+		if oldest.Index > g.log.Progress.Applied.Index || g.isAwaited(oldest.Index) {
 			return
 		}
-		g.checkpoints, g.log.start = g.checkpoints[1:], oldest
+		g.checkpoints, g.log.Start = g.checkpoints[1:], oldest
 		g.applyJobs.add(applyJob{truncate: oldest})
 		g.applyJobs.Ring()
 	}
@@ -180,7 +182,7 @@ func (g *group) isAwaited(index uint64) (awaited bool) {
 	spareBytes := n.spareBytes.Load()
 	hasRoom := len(g.checkpoints) < maxCheckpoints && extraBytes < spareBytes
 	isWell := func(replica uint64) bool {
-		peer := n.peer(serverOf(replica))
+		peer := n.peer(roster.ServerOf(replica))
 		return n.isAlive(g.partition, replica) && (peer == nil || !peer.report.Unwell)
 	}
 	for replica := range g.streams {
@@ -195,12 +197,12 @@ func (g *group) isAwaited(index uint64) (awaited bool) {
 }
 
 // truncate deletes entries, once the state no longer needs them to recover from a crash.
-func (g *group) truncate(through position) error {
+func (g *group) truncate(through raftlog.Position) error {
 	d := g.node.disk
-	var durable progress
-	value, err := disk.GetDurable(d.State, progressKey(g.partition))
+	var durable raftlog.Progress
+	value, err := disk.GetDurable(d.State, raftlog.ProgressKey(g.partition))
 	if value != nil {
-		err = decode(value, &durable)
+		err = disk.Decode(value, &durable)
 	}
 	if err == nil && durable.Applied.Index < through.Index {
 		err = d.State.Flush()
@@ -209,7 +211,7 @@ func (g *group) truncate(through position) error {
 		return err
 	}
 	batch := d.Log.NewBatch()
-	batch.DeleteRange(g.log.keys.entry(0), g.log.keys.entry(through.Index+1), nil)
-	batch.Set(g.log.keys.truncation(), encode(&through), nil)
+	batch.DeleteRange(g.log.Keys.Entry(0), g.log.Keys.Entry(through.Index+1), nil)
+	batch.Set(g.log.Keys.Truncation(), disk.Encode(&through), nil)
 	return d.Log.Commit(batch, pebble.NoSync)
 }

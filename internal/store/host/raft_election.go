@@ -4,6 +4,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 const (
@@ -96,13 +98,13 @@ func (g *group) tick() {
 	// The occasional heartbeat finds a follower that has lost what it acknowledged.
 	due := (g.node.now+tick(g.partition))%(second/2) == 0
 	if due {
-		g.oldCommit, g.recentCommit = g.recentCommit, g.log.hard.commit
+		g.oldCommit, g.recentCommit = g.recentCommit, g.log.Hard.Commit
 	}
 	// Raft deposes a leader after a fixed number of its own ticks, so those are spread over the patience.
 	if (due || g.isRestless()) && g.node.now-g.tickedAt >= g.node.patience/electionTimeout {
 		g.tickedAt = g.node.now
 		g.raw.Tick()
-		g.stirred, g.owesHeartbeat, g.announced = true, false, g.log.hard.commit
+		g.stirred, g.owesHeartbeat, g.announced = true, false, g.log.Hard.Commit
 	}
 	if g.term != nil {
 		g.term.probeVoters(true)
@@ -120,7 +122,7 @@ func (g *group) considerStanding() {
 	}
 	g.raw.ForgetLeader()
 	g.stirred = true
-	if !g.mayElect(g.log.end()) {
+	if !g.mayElect(g.log.End()) {
 		// Servers that started together end this wait together, and must still stand in turn.
 		g.notBefore = max(g.notBefore, n.now+1+g.rank()*standingGap)
 	}
@@ -150,14 +152,14 @@ func (g *group) rank() (rank tick) {
 }
 
 func (g *group) isRestless() bool {
-	restless := g.owesHeartbeat || g.announced != g.log.hard.commit || g.raw.BasicStatus().LeadTransferee != raft.None
+	restless := g.owesHeartbeat || g.announced != g.log.Hard.Commit || g.raw.BasicStatus().LeadTransferee != raft.None
 	heard := 0
 	g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
 		if !g.node.isAlive(g.partition, id) {
 			return
 		}
 		restless = restless || member.Match < g.lastQueued || member.State != tracker.StateReplicate
-		if peer := g.node.peer(serverOf(id)); !member.IsLearner && (peer == nil || g.node.now-peer.heardAt <= 2) {
+		if peer := g.node.peer(roster.ServerOf(id)); !member.IsLearner && (peer == nil || g.node.now-peer.heardAt <= 2) {
 			heard++
 		}
 	})
@@ -167,7 +169,7 @@ func (g *group) isRestless() bool {
 // lagging returns the members that lack entries which were committed a while ago.
 func (g *group) lagging() (ids []uint64) {
 	g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
-		if member.Match == 0 || member.Match < g.oldCommit || g.node.heldBy(serverOf(id), g.partition) != id {
+		if member.Match == 0 || member.Match < g.oldCommit || g.node.heldBy(roster.ServerOf(id), g.partition) != id {
 			ids = append(ids, id)
 		}
 	})
@@ -175,7 +177,7 @@ func (g *group) lagging() (ids []uint64) {
 }
 
 func (g *group) claim() claim {
-	c := claim{Partition: g.partition, Leader: g.id, Term: g.log.hard.term, Members: g.members(), Lagging: g.lagging()}
+	c := claim{Partition: g.partition, Leader: g.id, Term: g.log.Hard.Term, Members: g.members(), Lagging: g.lagging()}
 	if g.term != nil {
 		c.Undecided = int(g.term.Undecided.Load())
 	}

@@ -12,6 +12,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 // A group is this server's replica of a partition, at work. It belongs to the loop.
@@ -21,7 +23,7 @@ type group struct {
 	partition paddock.Partition
 	id        uint64
 	raw       *raft.RawNode
-	log       *raftLog
+	log       *raftlog.Log
 	// stirred means that Raft may have something to be done.
 	stirred bool
 	// asked means that, in this turn, a follower has shown that it may have missed a message.
@@ -31,13 +33,13 @@ type group struct {
 	lastQueued uint64
 	unsynced   int
 	// ownAck is how far a leader has synced its own entries, and ownAckGiven how much of that Raft has been told. See disk_attest.go.
-	ownAck, ownAckGiven position
+	ownAck, ownAckGiven raftlog.Position
 	syncedAtLastTick    uint64
 	timingFollowers     bool
 
 	applyJobs       *mailbox[applyJob]
 	unappliedBytes  int
-	checkpoints     []position
+	checkpoints     []raftlog.Position
 	sinceCheckpoint int
 	// applierSteps rises as each batch begins and ends. The loop last saw the applier idle, or moving, at applierMovedAt.
 	applierSteps   atomic.Uint64
@@ -65,14 +67,14 @@ type group struct {
 	applierDone chan struct{}
 }
 
-func newGroup(n *node, p paddock.Partition, storage *raftLog, stopApplier context.CancelFunc) *group {
+func newGroup(n *node, p paddock.Partition, storage *raftlog.Log, stopApplier context.CancelFunc) *group {
 	g := &group{
-		node: n, slot: &n.slots[p], partition: p, id: storage.progress.Replica, log: storage,
-		stirred: true, lastQueued: storage.last(), applyJobs: newMailbox[applyJob](), streams: map[uint64]bool{},
+		node: n, slot: &n.slots[p], partition: p, id: storage.Progress.Replica, log: storage,
+		stirred: true, lastQueued: storage.Last(), applyJobs: newMailbox[applyJob](), streams: map[uint64]bool{},
 		stopApplier: stopApplier, quiet: make(chan struct{}), applierDone: make(chan struct{}),
 	}
 	g.raw, _ = raft.NewRawNode(&raft.Config{ // it panics rather than fail
-		ID: g.id, Storage: storage, Applied: storage.progress.Applied.Index,
+		ID: g.id, Storage: storage, Applied: storage.Progress.Applied.Index,
 		ElectionTick: int(electionTimeout) + 2, HeartbeatTick: 1,
 		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		AsyncStorageWrites: true,
@@ -80,12 +82,12 @@ func newGroup(n *node, p paddock.Partition, storage *raftLog, stopApplier contex
 		MaxCommittedSizePerReady: 16 * lazyBytes,
 		Logger:                   &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
-	g.slot.seen.Store(&sighting{g.id, storage.hard.term})
+	g.slot.seen.Store(&sighting{g.id, storage.Hard.Term})
 	g.beginElections()
 	return g
 }
 
-func (g *group) members() membership { return g.log.progress.Members }
+func (g *group) members() roster.Membership { return g.log.Progress.Members }
 
 func (g *group) stop() {
 	g.endTerm()
@@ -101,7 +103,7 @@ func (g *group) step(m *pb.Message) {
 }
 
 func (g *group) receive(m *message) {
-	current := m.Term >= g.log.hard.term
+	current := m.Term >= g.log.Hard.Term
 	switch m.Type {
 	case pb.MsgHeartbeat:
 		if current && !g.vet(m) {
@@ -126,7 +128,7 @@ func (g *group) receive(m *message) {
 		g.asked = true
 	case pb.MsgVote, pb.MsgPreVote:
 		g.owesHeartbeat = true
-		if m.Type == pb.MsgPreVote && (g.votesUnderWay > 0 || !g.mayElect(position{m.Index, m.LogTerm})) {
+		if m.Type == pb.MsgPreVote && (g.votesUnderWay > 0 || !g.mayElect(raftlog.Position{Index: m.Index, Term: m.LogTerm})) {
 			return
 		}
 	case pb.MsgPreVoteResp:
@@ -195,13 +197,13 @@ func (g *group) carryOut() {
 // noteRole follows changes of term and role, and reports whether the term or the vote changed.
 func (g *group) noteRole(ready raft.Ready) (voted bool) {
 	if !raft.IsEmptyHardState(ready.HardState) {
-		was, now := g.log.hard, hardState{ready.GetTerm(), ready.GetVote(), ready.GetCommit()}
-		g.log.hard, voted = now, now.term != was.term || now.vote != was.vote
-		if now.term != was.term {
+		was, now := g.log.Hard, raftlog.HardState{Term: ready.GetTerm(), Vote: ready.GetVote(), Commit: ready.GetCommit()}
+		g.log.Hard, voted = now, now.Term != was.Term || now.Vote != was.Vote
+		if now.Term != was.Term {
 			g.endTerm()
-			g.slot.seen.Store(&sighting{g.id, now.term})
+			g.slot.seen.Store(&sighting{g.id, now.Term})
 		}
-		if voted && now.vote != raft.None && now.vote != g.id {
+		if voted && now.Vote != raft.None && now.Vote != g.id {
 			g.heardLeader() // give the candidate time to win
 		}
 	}
@@ -230,7 +232,7 @@ func (g *group) queueWrite(m *pb.Message, voted bool) {
 		}
 	}
 	if len(w.entries) > 0 || voted {
-		w.hard = g.log.hard
+		w.hard = g.log.Hard
 	} else if g.unsynced == 0 || len(w.responses) == 0 {
 		g.respond(w.responses)
 		return
@@ -256,7 +258,7 @@ func (g *group) synced(w logWrite) {
 		return
 	}
 	if len(w.entries) > 0 {
-		g.log.append(w.entries)
+		g.log.Append(w.entries)
 	}
 	g.respond(w.responses)
 }
@@ -284,27 +286,27 @@ func (g *group) pass(m *pb.Message) {
 	g.node.send(g.partition, m)
 }
 
-func (g *group) applied(through position, responses []*pb.Message) {
+func (g *group) applied(through raftlog.Position, responses []*pb.Message) {
 	if g.stopped {
 		return
 	}
-	g.log.progress.Applied = through
+	g.log.Progress.Applied = through
 	g.respond(responses)
-	if g.leading && g.term == nil && through.Term == g.log.hard.term {
+	if g.leading && g.term == nil && through.Term == g.log.Hard.Term {
 		g.beginTerm()
 	}
 }
 
 func (g *group) beginTerm() {
 	n := g.node
-	t := &Term{Partition: g.partition, Number: g.log.hard.term, Disk: n.disk, group: g}
+	t := &Term{Partition: g.partition, Number: g.log.Hard.Term, Disk: n.disk, group: g}
 	t.ctx, t.stop = context.WithCancel(n.ctx)
 	t.quorum = quorum{voters: g.otherVoters(), answered: map[uint64]uint64{}}
 	t.quorum.hedge = time.AfterFunc(hedgeDelay, func() { t.probeVoters(true) })
 	g.term, g.vetted, n.announce = t, true, true
 	t.beginComparing()
 	g.slot.term.Store(t)
-	g.oldCommit, g.recentCommit = g.log.hard.commit, g.log.hard.commit
+	g.oldCommit, g.recentCommit = g.log.Hard.Commit, g.log.Hard.Commit
 	n.metrics.terms.Inc()
 	n.Log.Debug("leading", "partition", g.partition, "term", t.Number)
 	n.workers.Go(func() { n.Lead(t) })
@@ -322,7 +324,7 @@ func (g *group) endTerm() {
 func (g *group) otherVoters() (voters []voter) {
 	for _, id := range g.members().Voters {
 		if id != g.id {
-			voters = append(voters, voter{id, g.node.peer(serverOf(id))})
+			voters = append(voters, voter{id, g.node.peer(roster.ServerOf(id))})
 		}
 	}
 	return voters

@@ -15,6 +15,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -95,8 +97,8 @@ type node struct {
 	patience tick
 	now      tick
 	random   *rand.Rand
-	roster   *Roster
-	self     ServerID // zero until the roster names this server
+	roster   *roster.Roster
+	self     roster.ServerID // zero until the roster names this server
 	// started means that the witnesses have spoken, and the slots say what this server holds.
 	started   bool
 	startedAt tick
@@ -119,8 +121,8 @@ type node struct {
 	// announce asks for a report at the end of this turn.
 	announce bool
 	// ownEntry has this server, if it has changed its own address, and heardOf the others that have said so.
-	ownEntry []Server
-	heardOf  *Roster
+	ownEntry []roster.Server
+	heardOf  *roster.Roster
 	attestation
 }
 
@@ -145,16 +147,16 @@ func newNode(h *Host, d *disk.Disk, behind bool, o *order) (*node, error) {
 	for p := range n.slots {
 		n.slots[p].claimedAt, n.slots[p].receiving = longAgo, make(chan struct{}, 1)
 	}
-	n.heardOf = &Roster{}
+	n.heardOf = &roster.Roster{}
 	if err := n.loadOwnEntry(); err != nil {
 		return nil, err
 	}
-	roster, err := n.loadRoster()
+	r, err := n.loadRoster()
 	if err != nil {
 		return nil, err
 	}
 	n.peers.Store(new([]*peer))
-	n.useRoster(roster)
+	n.useRoster(r)
 	return n, nil
 }
 
@@ -231,7 +233,7 @@ func await[T any](ctx context.Context, n *node, result <-chan T) (none T, _ erro
 
 func (n *node) loop() {
 	defer func() {
-		if r := recover(); r != nil && r != (unreadable{}) {
+		if r := recover(); r != nil && r != (raftlog.Unreadable{}) {
 			panic(r)
 		}
 	}()

@@ -10,6 +10,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 )
 
 const (
@@ -66,7 +67,7 @@ type Term struct {
 // An Entry is writes on their way into the state.
 type Entry struct {
 	Seq    Seq
-	writes Writes
+	writes raftlog.Writes
 	done   chan struct{}
 	err    error // set before done is closed
 }
@@ -116,13 +117,13 @@ func (t *Term) CatchUp(ctx context.Context) error {
 
 // Write puts writes, which it copies and which must not be empty, in the next entry.
 // They are applied all at once, and after those of every earlier call. It never waits.
-func (t *Term) Write(writes Writes) (*Entry, error) {
+func (t *Term) Write(writes raftlog.Writes) (*Entry, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.write(writes)
 }
 
-func (t *Term) write(writes Writes) (*Entry, error) {
+func (t *Term) write(writes raftlog.Writes) (*Entry, error) {
 	if t.ended {
 		return nil, paddock.ErrNotLeader
 	}

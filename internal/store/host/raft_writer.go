@@ -6,12 +6,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 )
 
 // A logWrite is what one group must have on disk before it may send some responses.
 type logWrite struct {
 	group   *group
-	hard    hardState
+	hard    raftlog.HardState
 	entries []*pb.Entry
 	// replaces means that the log goes on beyond the first of the entries.
 	replaces  bool
@@ -27,7 +30,7 @@ func (n *node) writeLogs(ctx context.Context) {
 		case writes = <-n.syncs:
 		case raised := <-n.raises:
 			mark := max(n.mark.Load(), n.panel.Own.Heard()[n.Name]) + 1
-			if n.disk.Log.Set(markKey, encode(numbers{mark}), pebble.Sync) != nil {
+			if n.disk.Log.Set(markKey, disk.Encode(disk.Numbers{mark}), pebble.Sync) != nil {
 				return
 			}
 			n.mark.Store(mark)
@@ -44,7 +47,7 @@ func (n *node) writeLogs(ctx context.Context) {
 		}
 		mark := n.mark.Load()
 		if mark != 0 {
-			batch.Set(markKey, encode(numbers{mark + 1}), nil)
+			batch.Set(markKey, disk.Encode(disk.Numbers{mark + 1}), nil)
 		}
 		if n.disk.Log.Commit(batch, pebble.Sync) != nil {
 			return
@@ -66,16 +69,16 @@ func (n *node) writeLogs(ctx context.Context) {
 }
 
 func (w logWrite) addTo(batch *pebble.Batch, scratch []byte) []byte {
-	keys := w.group.log.keys
+	keys := w.group.log.Keys
 	if w.replaces {
-		batch.DeleteRange(keys.entry(w.entries[0].GetIndex()), keys.entriesEnd(), nil)
+		batch.DeleteRange(keys.Entry(w.entries[0].GetIndex()), keys.EntriesEnd(), nil)
 	}
 	for _, e := range w.entries {
-		scratch, _ = (&entry{e.GetTerm(), e.GetIndex(), e.GetType(), e.GetData()}).MarshalMsg(scratch[:0])
-		batch.Set(keys.entry(e.GetIndex()), scratch, nil)
+		scratch, _ = (&raftlog.Entry{Term: e.GetTerm(), Index: e.GetIndex(), Type: e.GetType(), Data: e.GetData()}).MarshalMsg(scratch[:0])
+		batch.Set(keys.Entry(e.GetIndex()), scratch, nil)
 	}
-	if w.hard != (hardState{}) {
-		batch.Set(keys.hardState(), w.hard.encode(), nil)
+	if w.hard != (raftlog.HardState{}) {
+		batch.Set(keys.HardState(), w.hard.Encode(), nil)
 	}
 	return scratch
 }

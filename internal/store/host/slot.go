@@ -8,6 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 // A slot is what a node knows and holds of one partition.
@@ -83,8 +86,8 @@ func (n *node) reopen(p paddock.Partition, change func() error) (done <-chan str
 }
 
 // openReplica returns nil if this server has no replica of p.
-func (n *node) openReplica(p paddock.Partition, self ServerID) (*raftLog, error) {
-	replica, err := loadNumber(n.disk.Log, slotKey(p))
+func (n *node) openReplica(p paddock.Partition, self roster.ServerID) (*raftlog.Log, error) {
+	replica, err := disk.LoadNumber(n.disk.Log, raftlog.SlotKey(p))
 	if replica == 0 {
 		return nil, err
 	}
@@ -93,17 +96,17 @@ func (n *node) openReplica(p paddock.Partition, self ServerID) (*raftLog, error)
 		return nil, err
 	}
 	if state.Replica != replica {
-		state = progress{Replica: replica}
+		state = raftlog.Progress{Replica: replica}
 	}
-	return openLog(n.disk, p, state, n.logBytes/16)
+	return raftlog.Open(n.disk, p, state, n.logBytes/16)
 }
 
 // loadProgress says whose state p's keys are. A founder's begins as if from a snapshot of nothing.
-func (n *node) loadProgress(p paddock.Partition, self ServerID) (state progress, err error) {
-	if err = load(n.disk.State, progressKey(p), &state); state.Replica == 0 {
-		state = progress{Replica: self.foundingReplica(), Applied: position{1, 1}, Transplanted: true}
+func (n *node) loadProgress(p paddock.Partition, self roster.ServerID) (state raftlog.Progress, err error) {
+	if err = disk.Load(n.disk.State, raftlog.ProgressKey(p), &state); state.Replica == 0 {
+		state = raftlog.Progress{Replica: self.FoundingReplica(), Applied: raftlog.Position{Index: 1, Term: 1}, Transplanted: true}
 		for _, id := range n.Founding.Placement[p] {
-			state.Members.Voters = append(state.Members.Voters, id.foundingReplica())
+			state.Members.Voters = append(state.Members.Voters, id.FoundingReplica())
 		}
 	}
 	return state, err
@@ -116,20 +119,20 @@ const leaveTime = 15 * second
 // followRoster makes an empty replica where one belongs, which the leader will
 // notice and fill, and destroys one that the leader has let go.
 func (n *node) followRoster(p paddock.Partition) {
-	slot, belongs := &n.slots[p], n.roster.places(p, n.self)
+	slot, belongs := &n.slots[p], n.roster.Places(p, n.self)
 	// A server that a salvage forgot, and that was added again, has replicas under its former ID.
-	if slot.replica == 0 && belongs || slot.replica != 0 && n.self != 0 && serverOf(slot.replica) != n.self {
-		replica := n.self.newReplica(n.random)
+	if slot.replica == 0 && belongs || slot.replica != 0 && n.self != 0 && roster.ServerOf(slot.replica) != n.self {
+		replica := n.self.NewReplica(n.random)
 		n.reopen(p, func() error { return n.assign(p, replica) })
 		return
 	}
 	leader := n.leaderOf(p)
-	if slot.replica == 0 || belongs || leader == nil || leader.Members.has(slot.replica) || leader.Members.Index < slot.group.members().Index {
+	if slot.replica == 0 || belongs || leader == nil || leader.Members.Has(slot.replica) || leader.Members.Index < slot.group.members().Index {
 		slot.letGoAt = 0
 	} else if slot.letGoAt == 0 {
 		slot.letGoAt = n.now
 	} else if n.now-slot.letGoAt > leaveTime {
-		placeholder := n.self.newReplica(n.random)
+		placeholder := n.self.NewReplica(n.random)
 		n.reopen(p, func() error { return n.destroy(p, placeholder) })
 	}
 }
@@ -137,7 +140,7 @@ func (n *node) followRoster(p paddock.Partition) {
 // assign makes replica this server's replica of p. Its predecessor never speaks again.
 func (n *node) assign(p paddock.Partition, replica uint64) error {
 	batch := n.disk.Log.NewBatch()
-	batch.Set(slotKey(p), encode(numbers{replica}), nil)
+	batch.Set(raftlog.SlotKey(p), disk.Encode(disk.Numbers{replica}), nil)
 	return n.disk.Log.Commit(batch, pebble.Sync)
 }
 
@@ -151,21 +154,21 @@ func (n *node) destroy(p paddock.Partition, placeholder uint64) error {
 		return err
 	}
 	batch := n.disk.Log.NewBatch()
-	start, end := logsSpan(p)
+	start, end := raftlog.LogsSpan(p)
 	batch.DeleteRange(start, end, nil)
-	batch.Delete(slotKey(p), nil)
+	batch.Delete(raftlog.SlotKey(p), nil)
 	return n.disk.Log.Commit(batch, pebble.Sync)
 }
 
 // dropState must follow the assigning of the slot to a replica that has never had any.
 func (n *node) dropState(p paddock.Partition) error {
-	start, end := stateSpan(p)
+	start, end := raftlog.StateSpan(p)
 	nothing := n.disk.Stage(stagingName(p, 0), start, end)
 	defer nothing.Close()
 	return nothing.Commit()
 }
 
-func (n *node) startGroup(p paddock.Partition, log *raftLog) {
+func (n *node) startGroup(p paddock.Partition, log *raftlog.Log) {
 	slot := &n.slots[p]
 	slot.reopening, slot.replica = false, 0
 	if log == nil {

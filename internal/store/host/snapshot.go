@@ -13,6 +13,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -33,7 +35,7 @@ var errUnwanted = errors.New("snapshot is not wanted")
 // Raft asks again if the replica has left and rejoined, or the term has changed. A stream that is still
 // under way then stands for both. Two would each spoil the other's arrival, and be retried for ever.
 func (g *group) sendSnapshot(to uint64) {
-	n, peer := g.node, g.node.peer(serverOf(to))
+	n, peer := g.node, g.node.peer(roster.ServerOf(to))
 	if peer == nil {
 		g.raw.ReportSnapshot(to, raft.SnapshotFailure)
 		return
@@ -66,22 +68,22 @@ func (n *node) stream(ctx context.Context, peer *peer, to uint64, c chunk) error
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	start, end := stateSpan(c.Partition)
+	start, end := raftlog.StateSpan(c.Partition)
 	iter, err := n.disk.State.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return err
 	}
 	defer iter.Close()
 	// One iterator sees one moment, so this progress describes these keys.
-	if key := progressKey(c.Partition); !iter.SeekGE(key) || !bytes.Equal(iter.Key(), key) {
+	if key := raftlog.ProgressKey(c.Partition); !iter.SeekGE(key) || !bytes.Equal(iter.Key(), key) {
 		return errors.Join(errors.New("no state to send"), iter.Error())
 	}
-	if err := decode(iter.Value(), &c.Progress); err != nil {
+	if err := disk.Decode(iter.Value(), &c.Progress); err != nil {
 		return err
 	}
 	c.Progress.Replica, c.Progress.Transplanted = to, true
 	for iter.First(); !c.Last; c.Number++ {
-		c.Writes = Writes(c.Writes[:0]).fill(iter, n.ChunkBytes)
+		c.Writes = raftlog.Writes(c.Writes[:0]).Fill(iter, n.ChunkBytes)
 		if c.Last = !iter.Valid(); iter.Error() != nil {
 			return iter.Error()
 		}
@@ -135,7 +137,7 @@ func (n *node) receiveChunk(ctx context.Context, c *chunk) (*chunkReceipt, error
 	}
 	if caughtUp, _ := ask(ctx, n, func() bool {
 		g := n.slots[c.Partition].group
-		return g != nil && g.id == c.Progress.Replica && g.log.hard.commit >= c.Progress.Applied.Index
+		return g != nil && g.id == c.Progress.Replica && g.log.Hard.Commit >= c.Progress.Applied.Index
 	}); caughtUp {
 		return &chunkReceipt{CaughtUp: true}, nil
 	}
@@ -187,7 +189,7 @@ func (n *node) stage(ctx context.Context, c *chunk) error {
 func (n *node) beginArrival(ctx context.Context, c *chunk, slot *slot) {
 	slot.discardArrival()
 	a := &arrival{stream: c.Stream, began: time.Now(), measuring: !n.affords(c.Partition, 0)}
-	if start, end := stateSpan(c.Partition); a.measuring {
+	if start, end := raftlog.StateSpan(c.Partition); a.measuring {
 		a.staging = n.disk.Measure(start, end)
 	} else {
 		a.staging = n.disk.Stage(stagingName(c.Partition, c.Stream), start, end)
@@ -201,14 +203,14 @@ func (n *node) beginArrival(ctx context.Context, c *chunk, slot *slot) {
 func (n *node) wants(c *chunk) bool {
 	g := n.slots[c.Partition].group
 	return g != nil && g.id == c.Progress.Replica && !g.leading &&
-		c.Progress.Members.has(g.id) && c.Progress.Applied.Index > g.log.hard.commit
+		c.Progress.Members.Has(g.id) && c.Progress.Applied.Index > g.log.Hard.Commit
 }
 
 func (a *arrival) add(c *chunk) error {
-	own := progressKey(c.Partition)
-	return Writes(c.Writes).each(func(key, value []byte) error {
+	own := raftlog.ProgressKey(c.Partition)
+	return raftlog.Writes(c.Writes).Each(func(key, value []byte) error {
 		if bytes.Equal(key, own) {
-			value = encode(&c.Progress)
+			value = disk.Encode(&c.Progress)
 		}
 		return a.staging.Add(key, value)
 	})
@@ -245,9 +247,9 @@ func (n *node) install(ctx context.Context, c *chunk, slot *slot) error {
 
 // dropOtherLogs deletes the logs of this replica's predecessors, whose state has just been replaced.
 func (n *node) dropOtherLogs(p paddock.Partition, replica uint64) error {
-	batch, keys := n.disk.Log.NewBatch(), logKeysOf(p, replica)
-	start, end := logsSpan(p)
+	batch, keys := n.disk.Log.NewBatch(), raftlog.KeysOf(p, replica)
+	start, end := raftlog.LogsSpan(p)
 	batch.DeleteRange(start, []byte(keys), nil)
-	batch.DeleteRange(keys.end(), end, nil)
+	batch.DeleteRange(keys.End(), end, nil)
 	return n.disk.Log.Commit(batch, pebble.NoSync)
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 const pageBytes = 256 << 10
@@ -94,7 +96,7 @@ func (h *Host) scanSaved(p *page) error {
 			return nil
 		}
 		p.Frame, p.Skip = at.Frame, at.Skip
-		return Writes(record).each(func(key, value []byte) error {
+		return raftlog.Writes(record).Each(func(key, value []byte) error {
 			if p.From <= string(key) && len(value) > 0 && !p.add(key, h.MigrateRow(b.Format, key, value)) {
 				return errPageEnds
 			}
@@ -108,7 +110,7 @@ func (h *Host) scanSaved(p *page) error {
 }
 
 func (n *node) scanStored(ctx context.Context, p *page) error {
-	self, err := ask(ctx, n, func() ServerID { return n.roster.idOf(n.Name) })
+	self, err := ask(ctx, n, func() roster.ServerID { return n.roster.IDOf(n.Name) })
 	if err == nil {
 		err = n.disk.Hold()
 	}
@@ -120,7 +122,7 @@ func (n *node) scanStored(ctx context.Context, p *page) error {
 	if err != nil {
 		return err
 	}
-	batch, err := n.replayBetween(&raftLog{disk: n.disk, keys: logKeysOf(p.Partition, state.Replica)}, state.Applied.Index, last.Index)
+	batch, err := n.replayBetween(raftlog.Of(n.disk, p.Partition, state.Replica), state.Applied.Index, last.Index)
 	if err != nil {
 		return err
 	}

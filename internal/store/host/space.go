@@ -8,6 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -101,7 +102,7 @@ func (n *node) affords(p paddock.Partition, stagedBytes uint64) bool {
 		return true
 	}
 	total, free := n.disk.Usage()
-	replaced, err := n.disk.State.EstimateDiskUsage(stateSpan(p))
+	replaced, err := n.disk.State.EstimateDiskUsage(raftlog.StateSpan(p))
 	return err == nil && stagedBytes <= replaced && free >= n.reserve(total)/2
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 //go:generate go tool msgp -io=false -tests=false
@@ -62,7 +63,7 @@ type PartitionStatus struct {
 }
 
 func (n *node) status() *Status {
-	status, lacking := &Status{sizes: make([]int64, len(n.slots)), spareBytes: map[string]int64{}}, map[ServerID]bool{}
+	status, lacking := &Status{sizes: make([]int64, len(n.slots)), spareBytes: map[string]int64{}}, map[roster.ServerID]bool{}
 	for i := range n.slots {
 		p := paddock.Partition(i)
 		last := n.lastKnown(p)
@@ -82,11 +83,11 @@ func (n *node) status() *Status {
 		}
 		status.Moves += max(missing, len(last.Members.Voters)-len(place))
 		for _, replica := range last.Lagging {
-			lacking[serverOf(replica)] = true
+			lacking[roster.ServerOf(replica)] = true
 		}
 	}
 	for i, server := range n.roster.Servers {
-		id := ServerID(i + 1)
+		id := roster.ServerID(i + 1)
 		m := MemberStatus{Name: server.Name, Addr: server.Addr, Up: n.isUp(id), CatchingUp: lacking[id], Draining: server.Draining, Lost: server.Lost}
 		if peer := n.peer(id); id == n.self {
 			m.Waiting, m.Full, m.Hung = !n.started, n.full.Load(), n.isHung()
@@ -132,7 +133,7 @@ func (n *node) lastKnown(p paddock.Partition) claim {
 func (n *node) describe(p paddock.Partition, last claim) PartitionStatus {
 	status := PartitionStatus{Term: last.Term, Replicas: n.names(last.Members.Voters), Learners: n.names(last.Members.Learners), Undecided: last.Undecided}
 	if n.leaderOf(p) != nil {
-		status.Leader = n.roster.nameOf(serverOf(last.Leader))
+		status.Leader = n.roster.NameOf(roster.ServerOf(last.Leader))
 	}
 	if t := n.slots[p].term.Load(); t != nil {
 		status.Undecided = int(t.Undecided.Load())
@@ -142,14 +143,14 @@ func (n *node) describe(p paddock.Partition, last claim) PartitionStatus {
 
 func (n *node) names(replicas []uint64) (names []string) {
 	for _, replica := range slices.Sorted(slices.Values(replicas)) {
-		names = append(names, n.roster.nameOf(serverOf(replica)))
+		names = append(names, n.roster.NameOf(roster.ServerOf(replica)))
 	}
 	return slices.Compact(names)
 }
 
-func countOn(server ServerID, replicas []uint64) (count int) {
+func countOn(server roster.ServerID, replicas []uint64) (count int) {
 	for _, replica := range replicas {
-		if serverOf(replica) == server {
+		if roster.ServerOf(replica) == server {
 			count++
 		}
 	}

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 // caught up, and only then does another leave. If it replaces one whose server lost
 // its disk, that one leaves just before it votes.
 func (g *group) steer() {
-	if g.log.progress.Applied.Index < g.members().Index || g.node.now%2 != 0 || g.raw.BasicStatus().LeadTransferee != raft.None {
+	if g.log.Progress.Applied.Index < g.members().Index || g.node.now%2 != 0 || g.raw.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
 	fit := g.fitness()
@@ -47,7 +49,7 @@ func (g *group) giveWayUnbegun() {
 }
 
 func (g *group) change(kind pb.ConfChangeType, replica uint64) bool {
-	g.node.Log.Debug("changing replicas", "partition", g.partition, "change", kind, "server", g.node.roster.nameOf(serverOf(replica)))
+	g.node.Log.Debug("changing replicas", "partition", g.partition, "change", kind, "server", g.node.roster.NameOf(roster.ServerOf(replica)))
 	// Raft turns this into an empty entry if another change is under way.
 	g.raw.ProposeConfChange(&pb.ConfChange{Type: &kind, NodeId: &replica})
 	g.stirred = true
@@ -56,14 +58,14 @@ func (g *group) change(kind pb.ConfChangeType, replica uint64) bool {
 
 // belongs reports whether the roster wants the member, and its server has not put another in its place.
 func (g *group) belongs(replica uint64) bool {
-	n, server := g.node, serverOf(replica)
+	n, server := g.node, roster.ServerOf(replica)
 	held := n.heldBy(server, g.partition)
-	return n.roster.places(g.partition, server) && (held == replica || !g.members().has(held) || !n.isUp(server))
+	return n.roster.Places(g.partition, server) && (held == replica || !g.members().Has(held) || !n.isUp(server))
 }
 
 func (g *group) enlist() bool {
 	for _, server := range g.node.roster.Placement[g.partition] {
-		if held := g.node.heldBy(server, g.partition); held != 0 && g.node.isUp(server) && !g.members().has(held) {
+		if held := g.node.heldBy(server, g.partition); held != 0 && g.node.isUp(server) && !g.members().Has(held) {
 			return g.change(pb.ConfChangeAddLearnerNode, held)
 		}
 	}
@@ -85,7 +87,7 @@ func (g *group) settleLearners(fit func(uint64) bool) bool {
 // counted, the loss of that server alone would leave the rest no majority.
 func (g *group) promote(learner uint64) bool {
 	for _, voter := range g.members().Voters {
-		if serverOf(voter) == serverOf(learner) {
+		if roster.ServerOf(voter) == roster.ServerOf(learner) {
 			return g.change(pb.ConfChangeRemoveNode, voter)
 		}
 	}

@@ -13,6 +13,8 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store/disk"
+	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -108,14 +110,14 @@ func (n *node) endings(ctx context.Context) (*endings, error) {
 
 // describeCopy appends this server's copy of p to the endings. The replica may be at work meanwhile.
 func (n *node) describeCopy(p paddock.Partition, to *endings) error {
-	state, last, err := n.loadCopy(p, to.Roster.idOf(n.Name))
-	log, hard := raftLog{disk: n.disk, keys: logKeysOf(p, state.Replica)}, make(numbers, 3)
-	if err := cmp.Or(err, load(n.disk.Log, log.keys.hardState(), hard)); err != nil {
+	state, last, err := n.loadCopy(p, to.Roster.IDOf(n.Name))
+	log, hard := raftlog.Of(n.disk, p, state.Replica), make(disk.Numbers, 3)
+	if err := cmp.Or(err, disk.Load(n.disk.Log, log.Keys.HardState(), hard)); err != nil {
 		return err
 	}
-	runs, voters, commit := []position{state.Applied}, state.Members.Voters, hard[2]
+	runs, voters, commit := []raftlog.Position{state.Applied}, state.Members.Voters, hard[2]
 	for next := state.Applied.Index + 1; next <= last.Index; {
-		entries, err := log.read(next, last.Index+1, lazyBytes)
+		entries, err := log.Read(next, last.Index+1, lazyBytes)
 		if err != nil {
 			return fmt.Errorf("%w: partition %d's log has changed or cannot be read: %v", paddock.ErrBusy, p, err)
 		}
@@ -123,7 +125,7 @@ func (n *node) describeCopy(p paddock.Partition, to *endings) error {
 			if e.GetIndex() <= commit || len(runs) > 1 && runs[len(runs)-1].Term == e.GetTerm() {
 				runs = runs[:len(runs)-1]
 			}
-			runs, voters = append(runs, position{e.GetIndex(), e.GetTerm()}), votersAfter(voters, e)
+			runs, voters = append(runs, raftlog.Position{Index: e.GetIndex(), Term: e.GetTerm()}), votersAfter(voters, e)
 		}
 		next += uint64(len(entries))
 	}

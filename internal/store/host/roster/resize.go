@@ -1,8 +1,7 @@
-package host
+package roster
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 )
 
@@ -36,28 +35,10 @@ func (r *Roster) grownTo(replicas int, active []ServerID) *Roster {
 	return next
 }
 
-// Overfills names a server that has no room for the replicas that r gives it and it lacks, if there is one. They count twice, since compactions need as much again.
-func (r *Roster) Overfills(status *Status) string {
-	needs := map[string]int64{}
-	for p, place := range r.Placement {
-		for _, id := range place {
-			if name := r.nameOf(id); !slices.Contains(status.Partitions[p].Replicas, name) {
-				needs[name] += 2 * status.sizes[p]
-			}
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(needs)) {
-		if status.spareBytes[name] <= needs[name] {
-			return name
-		}
-	}
-	return ""
-}
-
 // Sparing returns r, unless no other server could take over the named one's replicas, and partitions have
 // more than the fewest. It then returns a roster of the same version in which they do without, for With.
 func (r *Roster) Sparing(name string, fewest int) *Roster {
-	active, leaver := r.active(), r.idOf(name)
+	active, leaver := r.active(), r.IDOf(name)
 	if len(active) != r.Replicas() || r.Replicas() <= fewest || !slices.Contains(active, leaver) {
 		return r
 	}
@@ -75,9 +56,4 @@ func (r *Roster) Thinned() *Roster {
 		next.Placement = append(next.Placement, place[:len(place)-1])
 	}
 	return next
-}
-
-// mayHaveOtherReplicas is for a server whose disk cannot say.
-func (h *Host) mayHaveOtherReplicas(others []string) bool {
-	return h.Founding.Replicas() > 1 || h.ReplicasGrow && len(others) > 0
 }

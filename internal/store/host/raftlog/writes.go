@@ -1,4 +1,4 @@
-package host
+package raftlog
 
 import (
 	"bytes"
@@ -24,15 +24,16 @@ func (w Writes) Append(key string, value []byte) Writes {
 	return append(binary.AppendUvarint(w, uint64(len(value))), value...)
 }
 
-// fill returns w with the iterator's rows from where it stands, until it has limit bytes.
-func (w Writes) fill(rows *pebble.Iterator, limit int) Writes {
+// Fill returns w with the iterator's rows from where it stands, until it has limit bytes.
+func (w Writes) Fill(rows *pebble.Iterator, limit int) Writes {
 	for ; rows.Valid() && len(w) < limit; rows.Next() {
 		w = w.Append(string(rows.Key()), rows.Value())
 	}
 	return w
 }
 
-func (w Writes) each(visit func(key, value []byte) error) error {
+// Each visits the writes in order.
+func (w Writes) Each(visit func(key, value []byte) error) error {
 	for len(w) > 0 {
 		var fields [2][]byte
 		for i := range fields {
@@ -49,28 +50,30 @@ func (w Writes) each(visit func(key, value []byte) error) error {
 	return nil
 }
 
-// A writeSet gathers the writes of many entries for one batch.
+// A WriteSet gathers the writes of many entries for one batch.
 //
 // Inserting into Pebble's memtable is the dearest thing that a replica does. So
 // only each key's last write goes in, which for a busy counter is one of hundreds,
 // and the keys go in order, so that each search starts from where the last one ended.
-type writeSet struct {
-	writes []keyValue
+type WriteSet struct {
+	Writes []KeyValue
 	order  []int32
 }
 
-type keyValue struct{ key, value []byte }
+// A KeyValue is one write.
+type KeyValue struct{ Key, Value []byte }
 
-// hasWrites tells the entries that came from a Term from those that Raft makes for itself.
-func hasWrites(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.GetData()) > 0 }
+// HasWrites tells the entries that came from a Term from those that Raft makes for itself.
+func HasWrites(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.GetData()) > 0 }
 
-func (s *writeSet) add(entries []*pb.Entry) error {
+// Add gathers the writes of the entries.
+func (s *WriteSet) Add(entries []*pb.Entry) error {
 	for _, e := range entries {
-		if !hasWrites(e) {
+		if !HasWrites(e) {
 			continue
 		}
-		err := Writes(e.GetData()).each(func(key, value []byte) error {
-			s.writes, s.order = append(s.writes, keyValue{key, value}), append(s.order, int32(len(s.order)))
+		err := Writes(e.GetData()).Each(func(key, value []byte) error {
+			s.Writes, s.order = append(s.Writes, KeyValue{key, value}), append(s.order, int32(len(s.order)))
 			return nil
 		})
 		if err != nil {
@@ -80,30 +83,30 @@ func (s *writeSet) add(entries []*pb.Entry) error {
 	return nil
 }
 
-// drain moves the writes to the batch.
-func (s *writeSet) drain(batch *pebble.Batch) *pebble.Batch {
+// Drain moves the writes to the batch.
+func (s *WriteSet) Drain(batch *pebble.Batch) *pebble.Batch {
 	slices.SortFunc(s.order, func(a, b int32) int {
-		return cmp.Or(bytes.Compare(s.writes[a].key, s.writes[b].key), int(b-a))
+		return cmp.Or(bytes.Compare(s.Writes[a].Key, s.Writes[b].Key), int(b-a))
 	})
 	var last []byte
 	for _, i := range s.order {
-		switch w := s.writes[i]; {
-		case bytes.Equal(w.key, last):
-		case len(w.value) == 0:
-			batch.Delete(w.key, nil)
+		switch w := s.Writes[i]; {
+		case bytes.Equal(w.Key, last):
+		case len(w.Value) == 0:
+			batch.Delete(w.Key, nil)
 		default:
-			batch.Set(w.key, w.value, nil)
+			batch.Set(w.Key, w.Value, nil)
 		}
-		last = s.writes[i].key
+		last = s.Writes[i].Key
 	}
-	clear(s.writes)
-	s.writes, s.order = s.writes[:0], s.order[:0]
+	clear(s.Writes)
+	s.Writes, s.order = s.Writes[:0], s.order[:0]
 	return batch
 }
 
-// migrated returns what writes of the given format are in paddock.Format.
-func (w Writes) migrated(from int, rewrite disk.Rewrite) (migrated Writes, _ error) {
-	err := w.each(func(key, value []byte) error {
+// Migrated returns what writes of the given format are in paddock.Format.
+func (w Writes) Migrated(from int, rewrite disk.Rewrite) (migrated Writes, _ error) {
+	err := w.Each(func(key, value []byte) error {
 		if len(value) > 0 {
 			value = rewrite(from, key, value)
 		}

@@ -1,4 +1,4 @@
-package host
+package roster
 
 import "testing"
 
@@ -7,7 +7,7 @@ func TestReplicasAreMovedApartOnlyWhereThatHelps(t *testing.T) {
 		for hosts := 1; hosts <= n; hosts++ {
 			founded := Found(servers(n), 16, 3)
 			hostOf := func(id ServerID) string { return string(rune('a' + (int(id)-1)*hosts/n)) }
-			domainOf := func(name, _ string) string { return hostOf(founded.idOf(name)) }
+			domainOf := func(name, _ string) string { return hostOf(founded.IDOf(name)) }
 			separated := founded.Separated(domainOf)
 			for p, place := range separated.Placement {
 				used := map[string]bool{}

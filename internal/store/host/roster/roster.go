@@ -1,4 +1,5 @@
-package host
+// Package roster lists the metadata servers, and works out where each partition's replicas belong. It does no I/O.
+package roster
 
 import (
 	"cmp"
@@ -13,17 +14,21 @@ import (
 // A replica's ID is its server's, followed by 48 bits that the server chose when
 // it made the replica. They are zero only at founding. No ID is ever given to a
 // second replica, so Raft never meets a member that has forgotten anything.
-const serverShift = 48
+const ServerShift = 48
 
-func serverOf(replica uint64) ServerID { return ServerID(replica >> serverShift) }
+// ServerOf returns the server that made a replica.
+func ServerOf(replica uint64) ServerID { return ServerID(replica >> ServerShift) }
 
-func (s ServerID) foundingReplica() uint64 { return uint64(s) << serverShift }
+// FoundingReplica returns the ID that the server's replicas have in a new filesystem.
+func (s ServerID) FoundingReplica() uint64 { return uint64(s) << ServerShift }
 
-func (s ServerID) newReplica(random *rand.Rand) uint64 {
-	return s.foundingReplica() + 1 + random.Uint64N(1<<serverShift-1)
+// NewReplica draws an ID for another replica on the server.
+func (s ServerID) NewReplica(random *rand.Rand) uint64 {
+	return s.FoundingReplica() + 1 + random.Uint64N(1<<ServerShift-1)
 }
 
-func (m membership) has(replica uint64) bool {
+// Has reports whether the replica is a voter or a learner.
+func (m Membership) Has(replica uint64) bool {
 	return slices.Contains(m.Voters, replica) || slices.Contains(m.Learners, replica)
 }
 
@@ -42,8 +47,8 @@ func Found(servers []Server, partitions, replicas int) *Roster {
 	return r
 }
 
-// describe says all that a founding roster depends on. Addresses are left out, so they may change.
-func (r *Roster) describe() string {
+// Describe says all that a founding roster depends on. Addresses are left out, so they may change.
+func (r *Roster) Describe() string {
 	var names []string
 	for _, s := range r.Servers {
 		names = append(names, s.Name)
@@ -51,22 +56,26 @@ func (r *Roster) describe() string {
 	return fmt.Sprintf("%d partitions of %d replicas on %s", len(r.Placement), len(r.Placement[0]), strings.Join(names, ", "))
 }
 
-func (r *Roster) idOf(name string) ServerID {
+// IDOf returns zero if no server has that name.
+func (r *Roster) IDOf(name string) ServerID {
 	return ServerID(1 + slices.IndexFunc(r.Servers, func(s Server) bool { return s.Name == name }))
 }
 
-func (r *Roster) nameOf(id ServerID) string {
+// NameOf makes up a name for an ID that r does not know.
+func (r *Roster) NameOf(id ServerID) string {
 	if id == 0 || int(id) > len(r.Servers) {
 		return fmt.Sprint("server ", id)
 	}
 	return r.Servers[id-1].Name
 }
 
-func (r *Roster) places(p paddock.Partition, id ServerID) bool {
+// Places reports whether a replica of p belongs on the server.
+func (r *Roster) Places(p paddock.Partition, id ServerID) bool {
 	return slices.Contains(r.Placement[p], id)
 }
 
-func (r *Roster) addrsExcept(name string) (addrs []string) {
+// AddrsExcept returns the addresses of the other servers that have not been removed.
+func (r *Roster) AddrsExcept(name string) (addrs []string) {
 	for _, s := range r.Servers {
 		if s.Name != name && !s.Removed {
 			addrs = append(addrs, s.Addr)
@@ -89,7 +98,7 @@ func (r *Roster) active() (ids []ServerID) {
 // and replicas are spread evenly again by as few moves as it finds.
 func (r *Roster) With(server Server) (*Roster, error) {
 	next := &Roster{Version: r.Version + 1, Servers: slices.Clone(r.Servers)}
-	if id := r.idOf(server.Name); id != 0 {
+	if id := r.IDOf(server.Name); id != 0 {
 		next.Servers[id-1] = server
 	} else {
 		next.Servers = append(next.Servers, server)
@@ -114,7 +123,7 @@ func (r *Roster) Leaped(generation uint64) *Roster {
 		return r
 	}
 	servers := slices.Concat(r.Servers, slices.Repeat([]Server{{Removed: true}}, skippedIDs))
-	return &Roster{Version: generation << generationShift, Servers: servers, Placement: r.Placement}
+	return &Roster{Version: generation << GenerationShift, Servers: servers, Placement: r.Placement}
 }
 
 func (r *Roster) rebalance() {
@@ -179,3 +188,9 @@ func (r *Roster) shedLead(from ServerID, most int, led map[ServerID]int, tried m
 	}
 	return false
 }
+
+// GenerationShift is where the generation of a salvage begins, in a term, an index or the version of a roster.
+const GenerationShift = 30
+
+// Generation returns zero for a term of a partition that was never salvaged, and rises with each salvage.
+func Generation(term uint64) uint64 { return term >> GenerationShift }

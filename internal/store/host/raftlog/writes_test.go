@@ -1,4 +1,4 @@
-package host
+package raftlog
 
 import (
 	"bytes"
@@ -12,7 +12,7 @@ func FuzzWritesDecodeOrAreCalledCorrupt(f *testing.F) {
 	f.Add([]byte(Writes(nil).Append("put", []byte("value")).Append("delete", nil)))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01, 'k'})
 	reencode := func(w Writes) (again Writes, err error) {
-		err = w.each(func(key, value []byte) error { again = again.Append(string(key), value); return nil })
+		err = w.Each(func(key, value []byte) error { again = again.Append(string(key), value); return nil })
 		return again, err
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
