@@ -17,6 +17,7 @@
 //
 //	write_calls.go      where a write(2) ends, so that it is published whole
 //	write_synced.go     how one that must be synced is published before any of it is answered
+//	write_killed.go     where the offset belongs after a call whose caller was killed
 //	write_copies.go     where a sendfile(2) or a copy_file_range(2) ends
 //	write_appends.go    whether it is an append
 //	write_rollbacks.go  whether a truncation is a program's, or the kernel's own after a failed write
