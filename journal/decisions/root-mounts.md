@@ -25,9 +25,12 @@ A read-only mount needs no loop device. One that has none could be remounted for
 |---|---|---|
 | One that a security module hides | All the guesses for mounts without root | Its writes get `EACCES`, as do the reads that need its call. The log says why. |
 | A truncation by io_uring or a 32-bit program, which looks like the kernel's own after a failed write | The mount pretended that the file had capabilities, to make the kernel announce it, and went by a timer of 1 s | The caller's kernel stack has `notify_change` only for a program's. Without a stack, a size that the kernel may have held is refused. This deleted 90 lines and a table. |
-| A long write by io_uring or `io_submit`, when no visitor can get to the file | It was taken to have ended after 2 s of silence | It has ended once its thread sleeps outside FUSE, or is gone. No case forces this. |
+| A long write by io_uring or `io_submit`, when no visitor can get to the file | It was taken to have ended after 2 s of silence | It has ended once its thread sleeps outside FUSE, or is gone. |
 | A copy by a kernel thread | Followed by its offsets, and ended by silence | Each step is a write. |
 | A ring's write at an old end of the file, which may be an append, into a hole | Taken for no append | `ESTALE` once, as where there is no hole. Nodes that fill one new sparse file through io_uring can meet that. |
+
+`whole-writev-io-uring-under-a-covered-mount` forces the third row. It tore a write within 12 calls before, and still did after that change. We suspected the look at the stack, but each look had been right.
+A recall that could not take the file's lock published, and then declared every call over, though the next had begun. It now does that only under the lock, and two runs of 1,200 calls tore none.
 
 A plain create, write or close makes no more calls than before. A write loses an operation on a shared table, and two readings of the clock.
 

@@ -51,13 +51,14 @@ func (s Stack) Truncates() bool { return s.has(" notify_change") }
 
 // IsOutsideFUSE reports whether the thread has ended, or is seen to sleep where no call of FUSE is under way.
 func (t Thread) IsOutsideFUSE() bool {
-	before := t.hasRun()
+	// The stack of a thread that runs can come out in part. This one is off its processor first, and gets no other turn until after.
+	turns := t.read("schedstat")
+	_, running, _ := t.BlockedIn()
 	text, err := os.ReadFile(t.path("stack"))
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) {
 		return true
 	}
-	// The stack of a thread that runs meanwhile can come out in part.
-	return Stack(text).has("+0x") && !Stack(text).has(" fuse_") && !t.IsRunnable() && t.hasRun() == before
+	return !running && Stack(text).has("+0x") && !Stack(text).has(" fuse_") && bytes.Equal(t.read("schedstat"), turns)
 }
 
 // ChecksPermission reports whether a request for attributes needs only the mode and the owners.

@@ -105,11 +105,13 @@ func (f *File) mayGoOn(lock *inodeLock) bool {
 // takeLock lets go again if it has come between the steps of a copy. It does not need mu.
 func (f *File) takeLock(lock *inodeLock) {
 	c, began := f.table.client, time.Now()
-	hold := func() {
+	hold := func(locked bool) {
 		if lock.ctx.Err() != nil || time.Since(began) < copyPatience && c.IsCopying(f.inode) {
 			return
 		}
-		c.Between(f.inode, 0)
+		if locked { // or else another call may have begun
+			c.Between(f.inode, 0)
+		}
 		f.mu.Lock()
 		lock.settled = true
 		f.land()
@@ -117,9 +119,9 @@ func (f *File) takeLock(lock *inodeLock) {
 		<-lock.ctx.Done()
 	}
 	for more := true; more; more = wait.For(lock.ctx, shortestTurn) {
-		if !f.table.kernel.Lock(f.inode, hold) {
+		if !f.table.kernel.Lock(f.inode, func() { hold(true) }) {
 			c.Publish(lock.ctx, f.inode) // which finds the end of a call by other means
-			hold()
+			hold(false)
 		}
 	}
 }
