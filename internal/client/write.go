@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"syscall"
 	"time"
 
@@ -56,6 +57,9 @@ type Call struct {
 	Returned func() bool
 	// CutShort, if not nil, reports whether a call that has returned may have lost its later parts.
 	CutShort func() bool
+	// Torn, if not nil, reports whether a call that has ended was killed before its last part. The file's writers then fail, as at an interrupted write.
+	// It must not wait.
+	Torn func() bool
 	// Stepwise marks a copy within the kernel, which lets other calls in between its steps.
 	// One that does come ends it: its next part is refused if it can be taken back, and it returns a short count that is true.
 	Stepwise bool
@@ -98,7 +102,12 @@ func (d *draft) write(ctx context.Context, part Part) error {
 }
 
 // endCall needs file.mu.
+var errTorn = errors.New("a process was killed in the middle of a long write")
+
 func (d *draft) endCall() {
+	if d.call != nil && d.call.Torn != nil && d.call.Torn() {
+		d.fail(errTorn)
+	}
 	if d.call != nil && d.call.Stepwise {
 		if d.endedCopies == nil {
 			d.endedCopies = map[uint32]step{}

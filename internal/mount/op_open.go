@@ -38,6 +38,7 @@ type openFile struct {
 
 	// These find the ends of its calls; see write_calls.go.
 	synced      syncedCall
+	paged       pagedCall
 	copies      sync.Map    // of copyCall, by proc.Thread
 	wasFull     atomic.Bool // its last part
 	probing     atomic.Bool

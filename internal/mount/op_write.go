@@ -12,7 +12,7 @@ import (
 
 func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	if in.NodeId == probeNode {
-		return uint32(len(data)), fuse.OK
+		return writeProbe(in, data)
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	r.ctx.savesWrites = true
@@ -43,6 +43,9 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	part.Counted = !f.wasFull.Swap(len(data) == maxPartBytes) && f.direct && !call.IsCounted()
 	if part.Append, err = appends(r, call, in.Flags); err == nil {
 		err = fs.checkOffset(r, f, call, &part)
+	}
+	if !f.direct {
+		f.paged.watchForKill(r, call, &part)
 	}
 	synced := in.Flags&syscall.O_DSYNC != 0
 	if rest, goesOn := f.followCopy(r.thread(), call, &part); goesOn {
