@@ -70,7 +70,7 @@ func (fs *filesystem) mendRead(r *request, last readPart, into []byte, n int) (_
 	if start, seen := r.thread().SplicesFrom(call, uint64(r.inode)); seen && start < last.end {
 		return 0, 0, errSourceChanged
 	}
-	read, seen := r.thread().Read(call, uint64(r.inode))
+	read, seen := r.thread().ReadOf(call, uint64(r.inode), last.end)
 	if !seen || read.Start >= last.end {
 		return n, 0, nil
 	}

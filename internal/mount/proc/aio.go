@@ -19,6 +19,7 @@ type iocb struct {
 }
 
 const (
+	aioPread, aioPreadv   = 0, 7
 	aioPwrite, aioPwritev = 1, 8
 	maxSubmitted          = 1 << 16
 )
@@ -30,7 +31,7 @@ func (t Thread) WriteFlags(call Call, inode uint64, mask uint32) (flags uint32, 
 	if call.Number != unix.SYS_IO_SUBMIT {
 		return uint32(call.writeFlags()) & mask, call.Number < 0 || call.Number == unix.SYS_IO_URING_ENTER || call.Number == sysIOSubmit386, true
 	}
-	writes, all := t.submittedWrites(call)
+	writes, all := t.submitted(call, aioPwrite, aioPwritev)
 	differs := func(w iocb) bool { return (w.Flags^writes[0].Flags)&mask != 0 }
 	if slices.ContainsFunc(writes, differs) {
 		writes = t.onlyTo(inode, writes)
@@ -53,7 +54,7 @@ func (t Thread) onlyTo(inode uint64, writes []iocb) []iocb {
 
 // submittedWrite is VectoredWrite for io_submit(2). Several writes to one file can be told apart only by their offsets.
 func (t Thread) submittedWrite(call Call, inode, offset uint64, appends bool) VectoredWrite {
-	writes, all := t.submittedWrites(call)
+	writes, all := t.submitted(call, aioPwrite, aioPwritev)
 	if len(writes) > 1 {
 		writes = t.onlyTo(inode, writes)
 	}
@@ -74,7 +75,29 @@ func (t Thread) submittedWrite(call Call, inode, offset uint64, appends bool) Ve
 	}
 }
 
-func (t Thread) submittedWrites(call Call) (writes []iocb, all bool) {
+// ReadOf is Read for the call that has asked for the bytes at the offset. That may be one of the reads of an io_submit(2), unless a second covers them too.
+func (t Thread) ReadOf(call Call, inode, offset uint64) (_ Read, seen bool) {
+	if call.Number != unix.SYS_IO_SUBMIT {
+		return t.Read(call, inode)
+	}
+	var covering []Read
+	requests, all := t.submitted(call, aioPread, aioPreadv)
+	for _, request := range t.onlyTo(inode, requests) {
+		as := Call{Number: unix.SYS_READ}
+		if as.Args[1], as.Args[2] = request.Address, request.Count; request.Opcode == aioPreadv {
+			as.Number = unix.SYS_READV
+		}
+		if read := (Read{request.Offset, t.readBuffers(as)}); read.Start <= offset && offset-read.Start < read.Length() {
+			covering = append(covering, read)
+		}
+	}
+	if !all || len(covering) != 1 {
+		return Read{}, false
+	}
+	return covering[0], true
+}
+
+func (t Thread) submitted(call Call, opcodes ...uint16) (requests []iocb, all bool) {
 	addresses := make([]byte, 8*min(call.Args[1], maxSubmitted))
 	if !t.readMemory(call.Args[2], addresses) {
 		return nil, false
@@ -83,12 +106,12 @@ func (t Thread) submittedWrites(call Call) (writes []iocb, all bool) {
 	encoded := make([]byte, binary.Size(request))
 	for address := range slices.Chunk(addresses, 8) {
 		if !t.readMemory(binary.NativeEndian.Uint64(address), encoded) {
-			return writes, false
+			return requests, false
 		}
 		binary.Decode(encoded, binary.NativeEndian, &request) // fails only if it is given too few bytes
-		if request.Opcode == aioPwrite || request.Opcode == aioPwritev {
-			writes = append(writes, request)
+		if slices.Contains(opcodes, request.Opcode) {
+			requests = append(requests, request)
 		}
 	}
-	return writes, true
+	return requests, true
 }
