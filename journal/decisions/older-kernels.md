@@ -38,5 +38,5 @@ That rests on argument. `starved-follower-gets-no-zeros` held before it too, on 
 
 ## Misses
 
-- A write that clears pages and then asks nothing, as with a bad buffer, goes unnoticed. So does one that is stalled until their write-back has been published.
+- A write that clears pages and then asks nothing, as with a bad buffer, goes unnoticed. So does one that is stalled until their write-back has been published. [Both now give an error](pages-that-leave-unasked.md#neighbours).
 - The probe first read the kernel's page from a visitor, which has no device, and hung. Its default is to refuse, so only false errors on 6.1 showed that.

@@ -1,0 +1,63 @@
+# Pages that leave the kernel unasked
+
+A direct read pins its buffer and fills it later. If the buffer is a shared map whose pages are dropped in between, the bytes are lost, and `msync` succeeded.
+`direct-read-into-a-map-survives-another-map` showed it for one cause: from Linux 6.6, each `mmap` of a direct descriptor drops every page and makes no request.
+
+We crossed six ways to read with four ways to drop, and with no drop (`read-into-a-map-is-kept-or-fails-its-sync`). **16 of the 30 were lost in silence.**
+The mount looked for blocking reads just before and after its own drops, and for nothing else. A truncation that lengthens the file drops pages too, on every kernel.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Open every `O_RDWR` descriptor through the pages, as on 6.1 | Built in `695a439c`, removed in `39573160`. `writes-at-the-end-beside-a-map-spare-others` had 1,152 records refused, and `writes-beside-a-map-outlast-full-disks` lost 4,032 bytes that `write` had taken. A write through the pages changes them before it asks, so the mount cannot mend that. An earlier read-only descriptor still dropped pages. |
+| Take every page that cannot be reclaimed for one that is being read into | It was on main for recalls. Pages that two processes map cannot be reclaimed either. `crossed-direct-reads-into-maps-do-not-stall` had 4 errors in 42 rounds, each after 10 s. A program that only held an `O_DIRECT` descriptor got `EIO`. Counting io_uring too would have failed any Node.js program that shares a map. |
+| Keep the dropped pages in a pipe, and see whether they change | Not built. Nothing says when the last pin is gone, so a timer would choose between right and wrong. |
+| Find pins by migrating the pages (`mbind`) | Not built. The mount would have to map the file, and a read can begin after the test. |
+| Tell reclaimed pages from dropped ones by `cachestat`'s shadow entries | Not built. A new fault replaces the shadow before the mount can look. |
+| **Look for reads at each write-back** | 15 of the 30 are kept and 15 fail their sync. The crossed reads made 213 rounds with no error. |
+
+To pin a page for a read is a write fault, which makes it dirty, and no drop removes a dirty page without writing it back. So the mount does hear of every such drop,
+or of a write-back before it, **while the read is still under way**. The page counts as pinned from then until a look shows no read. If it is gone before that, the next sync fails (`vfs/pinned.go`).
+
+## What went wrong on the way
+
+- We meant to read the process's maps at each write-back. But the caller of `mmap` holds their lock while it waits for that very write-back. So descriptors and threads come first, which take no such lock. Maps only acquit a suspect, and have 0.1 s to do so.
+- The first form looked at every mapper of the mount, and at all their descriptors. With 8,000 maps in 40 programs, none had finished 40 s after an outage. It now starts from the file's own `O_RDWR` openers.
+- Two reads were lost though nothing had dropped their pages, and we suspected the case. A trace showed the sync itself dropping them. After an asynchronous read from a disk, a worker of the kernel makes the pages dirty again, and that worker was waiting for a page of another file. The sync took 0.7 s for too long. It now waits 10 s for a pinned page, and then fails.
+
+## What it costs
+
+A plain create, write and close gain nothing. Each write-back of a map reads a few files in `/proc` for each process that may store to it. Eight workers that lock, store and sync took 10.4 s against 9.5 s, once, on a busy machine.
+A program with a read under way, or one that cannot be told from that, can get `EIO` with no loss.
+
+## What is left
+
+All by reading. None has a case.
+
+- While a recall has pages reclaimed, one that an `mmap` drops looks the same. It counts as lost unless the file has just one descriptor on that mount. So an `mmap` of the mapper's own descriptor in that time goes unnoticed.
+- An io_uring counts as idle when it has as many completions as submissions. Requests that complete many times can make those equal during a read from a FUSE file.
+- A read by `io_submit` is missed if its `O_DIRECT` descriptor is closed while it is under way. So is a blocking read from a FUSE filesystem that bypasses its pages unasked, unless that is a Paddock mount on the same `/dev/fuse`.
+- A search of over 64 descriptors stands for 20 times as long as it took, unless their numbers change.
+- A process is missed if it is no descendant of a living opener, and has loaded no page itself.
+
+## A read-only map beside an `O_RDWR` descriptor
+
+A node that loaded a page while any `O_RDWR` descriptor was open told the servers of a storable map, so its death failed the others' `fsync`. To go by the descriptor of the load would be wrong:
+a second map can store to that page with no request (`store-to-a-page-of-a-read-only-map-is-told-of`). But here the kernel's drop at each `mmap` helps. Only a map that exists at the load can store to its pages,
+and `/proc/PID/map_files` shows the mode of each map's descriptor. Before Linux 6.6 a later `mmap` and a store make no request at all, so there the false error stays.
+
+Our first form lost the report on the other side: a survivor that had not reported a map of its own no longer listened. The case caught that.
+
+## Neighbours
+
+| Suspected from reading | Attempt | End |
+|---|---|---|
+| A lost lock's inode lasted until its next look-up | A bystander opened it through `/proc/self/fd`, and the old holder's map showed the next holder's bytes. With `flock` the open was refused for another reason, which hid it at first. | The rejoin looks the file up. |
+| A write clears pages and never asks | A transcript published the page. | A page that is loaded beside such a write is never published, and fails the next sync. A map can show its zeros until the recall. |
+| A stale size beside a truncation | In a transcript the reply landed after 10 s. The kernel then had 5 bytes and the record 20, for good. We found no order in which a third thread's late reply does harm. | The `stat` fails after 10 s. |
+| One of two `syncfs` calls misses an error | 6.1 told all six callers, since `mark_buffer_write_io_error` there sets the filesystem's error sequence. 6.12 does not. With the loop device forced on 7.3, five of six succeeded. | A write-back on the probe file is made to fail, which sets that sequence: none of six. To keep failing the loop device's page would not do, as its flag is one bit. |
+| A killed long write through the pages | 3 of 3 were left in part on 7.3, and 1 of 3 on 6.1. | One of over 1,044,481 bytes is dropped, and fails the file's writers. To do so for short ones would fail a database's other users at many a kill, so those stay as on a local disk. |
+| A long read by `io_submit` mixes two writes | 35 of 363 did. | It is read again, as `pread` is: 0 of 131. |
+| So does one by io_uring | 36 of 195 did. | **Open.** Its parts are 1 MiB, like the whole calls of many programs, and nothing shows the request. To refuse a part after a change would fail a program that rewrites a file in place. |
+| `sendfile` meets zeros | 11 million calls beside 586 local appends, with a real-time task on the readers' processor, met none. That kernel did not preempt its own code, so this shows little. | Not reproduced. On 6.1 `generic_file_splice_read` asks for the size, so the reader is waited for. Later `filemap_splice_read` asks nothing. |
