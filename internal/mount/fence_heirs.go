@@ -113,7 +113,12 @@ func (h *heirs) beginInquiry() *lru.Cache[proc.Process, struct{}] {
 // isLost takes a descriptor of a lost lock's file for the lock's own, unless it is known to be another.
 func (h *heirs) isLost(d proc.Descriptor, spares func(*taker) bool) bool {
 	h.mu.Lock()
-	locks := slices.Concat(h.lost[d.File], h.lost[proc.File{Device: d.Device}])
+	var locks []*taker
+	for file, its := range h.lost {
+		if d.MayBeOf(file) {
+			locks = append(locks, its...)
+		}
+	}
 	h.mu.Unlock()
 	locks = slices.DeleteFunc(locks, spares)
 	if d.Device != h.device || len(locks) == 0 {
@@ -130,11 +135,9 @@ func (h *heirs) sweep() {
 	h.swept = time.Now()
 	h.mu.Unlock()
 	for looks := 0; looks < 2 && len(stranded) > 0; looks++ { // one can miss a file whose holder forks and exits
-		open := map[proc.File]bool{}
 		for d := range proc.AllDescriptors() {
-			open[d.File], open[proc.File{Device: d.Device}] = true, true
+			stranded = slices.DeleteFunc(stranded, func(t *taker) bool { return d.MayBeOf(t.file()) && t.isStranded() })
 		}
-		stranded = slices.DeleteFunc(stranded, func(t *taker) bool { return open[t.file()] && t.isStranded() })
 	}
 	for _, t := range stranded {
 		t.Forget()

@@ -1,9 +1,12 @@
 package proc
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"iter"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,15 +26,46 @@ func (d Descriptor) path() string { return fmt.Sprintf("/proc/%d/fd/%d", d.pid, 
 // Descriptors returns none of a process that a security module hides. It asks no filesystem anything.
 func (p Process) Descriptors() (found []Descriptor) {
 	for _, name := range namesIn(fmt.Sprintf("/proc/%d/fd", p.PID)) {
-		d, stat := Descriptor{pid: int(p.PID)}, unix.Statx_t{}
-		d.number, _ = strconv.Atoi(name)
-		err := unix.Statx(unix.AT_FDCWD, d.path(), unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_INO|unix.STATX_TYPE, &stat)
-		if err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG {
-			d.File, d.BlockBytes = File{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino}, stat.Blksize
+		number, _ := strconv.Atoi(name)
+		if d, err := describe(int(p.PID), number); err == nil {
 			found = append(found, d)
 		}
 	}
 	return found
+}
+
+var errIrregular = errors.New("it is not a regular file")
+
+// describe also finds a FUSE inode that the kernel has given up, as it does that of a lost lock at a rejoin.
+// Every stat of that fails, but its handle has its number. Its Device is 0 if its mount is not in the process's table.
+func describe(pid, number int) (Descriptor, error) {
+	d, stat := Descriptor{pid: pid, number: number}, unix.Statx_t{}
+	err := unix.Statx(unix.AT_FDCWD, d.path(), unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_INO|unix.STATX_TYPE, &stat)
+	if err == nil && stat.Mode&unix.S_IFMT != unix.S_IFREG {
+		err = errIrregular
+	}
+	if err != unix.EIO {
+		d.File, d.BlockBytes = File{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino}, stat.Blksize
+		return d, err
+	}
+	handle, mount, err := unix.NameToHandleAt(unix.AT_FDCWD, d.path(), unix.AT_SYMLINK_FOLLOW)
+	if err != nil || handle.Size() < 8 {
+		return d, unix.EIO
+	}
+	d.Inode = uint64(binary.NativeEndian.Uint32(handle.Bytes()))<<32 | uint64(binary.NativeEndian.Uint32(handle.Bytes()[4:]))
+	for line := range strings.Lines(string(Thread(pid).read("mountinfo"))) {
+		var id, parent int
+		var major, minor uint32
+		if fmt.Sscanf(line, "%d %d %d:%d", &id, &parent, &major, &minor); id == mount {
+			d.Device = unix.Mkdev(major, minor)
+		}
+	}
+	return d, nil
+}
+
+// MayBeOf reports whether it is one of the file. The inode 0 stands for every file of a device, and the device 0 for an unknown one.
+func (d Descriptor) MayBeOf(file File) bool {
+	return (d.Device == file.Device || d.Device == 0) && (d.Inode == file.Inode || file.Inode == 0)
 }
 
 // AllDescriptors yields those of every process.
@@ -53,8 +87,8 @@ func (d Descriptor) Holder() Thread { return Thread(d.pid) }
 
 // IsOpen reports whether it is still one of that file.
 func (d Descriptor) IsOpen() bool {
-	device, inode, err := Identify(d.path())
-	return err == nil && d.File == File{device, inode}
+	now, err := describe(d.pid, d.number)
+	return err == nil && now.File == d.File
 }
 
 // IsSetAside reports whether it is seen to have FD_CLOEXEC, while its process has nothing under the numbers of the originals.

@@ -41,10 +41,11 @@ func (p Process) HasOpen(device, inode uint64) (has, known bool) {
 	dir := fmt.Sprintf("/proc/%d/fd/", p.PID)
 	descriptors, err := os.ReadDir(dir)
 	for _, descriptor := range descriptors {
-		switch d, i, err := Identify(dir + descriptor.Name()); {
+		number, _ := strconv.Atoi(descriptor.Name())
+		switch d, err := describe(int(p.PID), number); {
 		case errors.Is(err, os.ErrPermission):
 			return false, false
-		case err == nil && d == device && i == inode:
+		case err == nil && d.MayBeOf(File{device, inode}):
 			return true, true
 		}
 	}
