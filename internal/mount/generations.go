@@ -35,20 +35,39 @@ func (fs *filesystem) retireLostFiles(ctx context.Context) error {
 	return nil
 }
 
-// renew has a visitor look the file up, since only that makes the kernel give up the first inode. An open through /proc/self/fd or a bind mount looks up nothing.
+// A generation is one that is not 0.
+type generation struct {
+	number uint64
+	taken  bool // the kernel is known to have given up the inode before it
+}
+
 func (fs *filesystem) renew(ctx context.Context, inode paddock.Inode) error {
 	file := fs.inodes.Use(inode)
 	defer file.Done()
 	if err := file.Drop(ctx); err != nil {
 		return err
 	}
-	fs.generations.Store(inode, fs.generation(inode)+1)
-	_, err := fs.peek(inode, fs.unchanged(inode), func(int) {})
-	return err
+	fs.generations.Store(inode, generation{number: fs.generation(inode) + 1})
+	return nil
+}
+
+// enforceGeneration must come before an open is answered. The kernel takes a new generation only from a look-up,
+// which an open through /proc/self/fd or a bind mount does not make. So a visitor makes one.
+func (fs *filesystem) enforceGeneration(inode paddock.Inode) error {
+	found, _ := fs.generations.Load(inode)
+	latest, renewed := found.(generation)
+	if !renewed || latest.taken {
+		return nil
+	}
+	if _, err := fs.peek(inode, fs.unchanged(inode), func(int) {}); err != nil {
+		return fmt.Errorf("%v: %w", err, errRetired)
+	}
+	fs.generations.CompareAndSwap(inode, latest, generation{latest.number, true})
+	return nil
 }
 
 func (fs *filesystem) generation(inode paddock.Inode) uint64 {
 	found, _ := fs.generations.Load(inode)
-	generation, _ := found.(uint64)
-	return generation
+	latest, _ := found.(generation)
+	return latest.number
 }

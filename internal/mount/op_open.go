@@ -115,6 +115,9 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 		f.record.Locked()
 	}
 	keepPages, err := f.record.Open(r.ctx, f.reads, mode != syscall.O_RDONLY)
+	if err == nil {
+		err = fs.enforceGeneration(handle.Inode())
+	}
 	if err == nil && f.reads && fs.client.HasLostLock(handle.Inode()) { // or its holder could map the pages that others load
 		err = handle.MayRead(r.ctx, r.caller)
 	}

@@ -53,7 +53,8 @@ Our first form lost the report on the other side: a survivor that had not report
 
 | Suspected from reading | Attempt | End |
 |---|---|---|
-| A lost lock's inode lasted until its next look-up | A bystander opened it through `/proc/self/fd`, and the old holder's map showed the next holder's bytes. With `flock` the open was refused for another reason, which hid it at first. | The rejoin looks the file up. |
+| A lost lock's inode lasted until its next look-up | A bystander opened it through `/proc/self/fd`, and the old holder's map showed the next holder's bytes. With `flock` the open was refused for another reason, which hid it at first. | The first open looks the file up. To do so at the rejoin broke `released-range-lock-bars-nobody`. |
+| Nothing: a case broke | A `stat` of a descriptor fails once the kernel has given up its inode. So after one look-up, a job that had inherited the lost lock was not found, and overwrote the next holder's file. | The descriptor is identified by its handle. |
 | A write clears pages and never asks | A transcript published the page. | A page that is loaded beside such a write is never published, and fails the next sync. A map can show its zeros until the recall. |
 | A stale size beside a truncation | In a transcript the reply landed after 10 s. The kernel then had 5 bytes and the record 20, for good. We found no order in which a third thread's late reply does harm. | The `stat` fails after 10 s. |
 | One of two `syncfs` calls misses an error | 6.1 told all six callers, since `mark_buffer_write_io_error` there sets the filesystem's error sequence. 6.12 does not. With the loop device forced on 7.3, five of six succeeded. | A write-back on the probe file is made to fail, which sets that sequence: none of six. To keep failing the loop device's page would not do, as its flag is one bit. |
@@ -61,3 +62,6 @@ Our first form lost the report on the other side: a survivor that had not report
 | A long read by `io_submit` mixes two writes | 35 of 363 did. | It is read again, as `pread` is: 0 of 131. |
 | So does one by io_uring | 36 of 195 did. | **Open.** Its parts are 1 MiB, like the whole calls of many programs, and nothing shows the request. To refuse a part after a change would fail a program that rewrites a file in place. |
 | `sendfile` meets zeros | 11 million calls beside 586 local appends, with a real-time task on the readers' processor, met none. That kernel did not preempt its own code, so this shows little. | Not reproduced. On 6.1 `generic_file_splice_read` asks for the size, so the reader is waited for. Later `filemap_splice_read` asks nothing. |
+
+SQLite's commits in WAL mode waited 36 to 94 s after a node's death. `sqlite-wal-goes-on-after-a-death` shows why. A torn map refuses locks until all from before the death are gone, and each open connection keeps one.
+SQLite takes the `EIO` for a busy lock, and tries for 10 s before it says `SQLITE_PROTOCOL`. With an idle connection no commit succeeded in 40 s, and without one the first did after 4 s. That is still open.
