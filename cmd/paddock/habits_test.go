@@ -13,19 +13,19 @@ import (
 	"testing"
 
 	"github.com/paddockfs/paddock/internal/lab/clustertest"
-	"github.com/paddockfs/paddock/internal/mount"
+	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 )
 
 func TestTheMountHelperLeavesAUsableMountThatEndsWhenUnmounted(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "1")
 	writeFile(t, c.Mount(1, "frame"), "pixels")
-	dir, mountpoint := t.TempDir(), t.TempDir()
-	t.Cleanup(func() { mount.Detach(mountpoint) })
+	dir, point := t.TempDir(), t.TempDir()
+	t.Cleanup(func() { mountpoint.Detach(point) })
 	helper := filepath.Join(dir, helperName)
 	must(t, os.Symlink(clustertest.Program(t), helper))
 	run := func(options string) (string, error) {
-		output, err := exec.Command(helper, c.Dir(), mountpoint, "-n", "-o", "_netdev,x-systemd.automount,log="+filepath.Join(dir, "log")+","+options).CombinedOutput()
+		output, err := exec.Command(helper, c.Dir(), point, "-n", "-o", "_netdev,x-systemd.automount,log="+filepath.Join(dir, "log")+","+options).CombinedOutput()
 		return string(output), err
 	}
 	for options, advice := range map[string]string{"nfsvers=3": "unknown option", "credential=/nowhere": "no credential at"} {
@@ -36,16 +36,16 @@ func TestTheMountHelperLeavesAUsableMountThatEndsWhenUnmounted(t *testing.T) {
 	if output, err := run("ro,patience=1m,on_fence=resume"); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	wantFile(t, filepath.Join(mountpoint, "frame"), "pixels")
-	if err := syscall.Mkdir(filepath.Join(mountpoint, "new"), 0o755); err != syscall.EROFS {
+	wantFile(t, filepath.Join(point, "frame"), "pixels")
+	if err := syscall.Mkdir(filepath.Join(point, "new"), 0o755); err != syscall.EROFS {
 		t.Errorf("mkdir gave %v", err)
 	}
 	host, _ := os.Hostname()
-	name := host + ":" + mountpoint
+	name := host + ":" + point
 	first := c.Status().Live(name)
 	c.Must("fence", host) // as a scheduler would
 	clustertest.Eventually(t, "it has a new epoch", func() bool { return c.Status().Live(name) > first })
-	must(t, mount.Detach(mountpoint))
+	must(t, mountpoint.Detach(point))
 	clustertest.Eventually(t, "it has given that back", func() bool { return c.Status().Live(name) == 0 })
 }
 
@@ -53,14 +53,14 @@ func TestTheMountHelperLeavesAUsableMountThatEndsWhenUnmounted(t *testing.T) {
 func TestTheMountHelpersProcessLeavesItsGroupOnlyOnceMounted(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "0")
-	dir, mountpoint := t.TempDir(), t.TempDir()
-	t.Cleanup(func() { mount.Detach(mountpoint) })
+	dir, point := t.TempDir(), t.TempDir()
+	t.Cleanup(func() { mountpoint.Detach(point) })
 	helper, pipe := filepath.Join(dir, helperName), filepath.Join(c.Dir(), "pipe")
 	must(t, os.Symlink(clustertest.Program(t), helper))
 	must(t, syscall.Mkfifo(pipe, 0o600))
 	config, err := os.ReadFile(c.Path)
 	must(t, err)
-	command := exec.Command(helper, pipe, mountpoint, "-o", "wait=0,log="+filepath.Join(dir, "log"))
+	command := exec.Command(helper, pipe, point, "-o", "wait=0,log="+filepath.Join(dir, "log"))
 	must(t, command.Start())
 
 	feed, err := os.OpenFile(pipe, os.O_WRONLY, 0) // the mount now waits for its configuration

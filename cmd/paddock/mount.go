@@ -18,6 +18,7 @@ import (
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/mount"
+	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -141,7 +142,7 @@ func (m *mounter) prepare() (err error) {
 	if err := mount.CheckMachine(!slices.Contains(m.options, "ro")); err != nil {
 		return err
 	}
-	return mount.Prepare(m.mountpoint)
+	return mountpoint.Prepare(m.mountpoint)
 }
 
 func (m *mounter) join(ctx context.Context) (*client.Client, error) {

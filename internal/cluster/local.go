@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/paddockfs/paddock/internal/mount"
+	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 )
 
 const (
@@ -234,7 +234,7 @@ func StopAll(nodes []Node) error {
 		n.Signal(syscall.SIGCONT)
 	}
 	mountsErr := each(WithRole(nodes, RoleMount), func(n Node) error {
-		return errors.Join(n.Stop(mountGrace), mount.Detach(n.Mountpoint))
+		return errors.Join(n.Stop(mountGrace), mountpoint.Detach(n.Mountpoint))
 	})
 	return errors.Join(mountsErr, each(servers, func(n Node) error { return n.Stop(serverGrace) }))
 }

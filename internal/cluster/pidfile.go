@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/paddockfs/paddock/internal/mount"
+	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 )
 
 // A pidfile outlives its process, and the number in it may then be another's. So
@@ -20,19 +20,19 @@ const Handover = 3 * time.Second
 
 // ClaimPidfile writes this process's id to path, unless a live process has the file.
 // The claim lasts until the process ends. A mount also gives its mount point.
-func ClaimPidfile(path, mountpoint string) error {
+func ClaimPidfile(path, point string) error {
 	lock, err := syscall.Open(path+lockSuffix, syscall.O_RDWR|syscall.O_CREAT|syscall.O_CLOEXEC, 0o644)
 	if err != nil {
 		return fmt.Errorf("cannot write the pidfile %s: %w", path, err)
 	}
 	if !poll(Handover, func() bool {
-		release(holder(path), mountpoint)
+		release(holder(path), point)
 		return syscall.FcntlFlock(uintptr(lock), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}) == nil
 	}) {
 		syscall.Close(lock)
 		return fmt.Errorf("it is already running, as process %d; stop that first", holder(path))
 	}
-	if err := noteKind(lock, mountpoint); err != nil {
+	if err := noteKind(lock, point); err != nil {
 		return fmt.Errorf("cannot write %s: %w", path+lockSuffix, err)
 	}
 	draft := path + ".new"
@@ -43,8 +43,8 @@ func ClaimPidfile(path, mountpoint string) error {
 }
 
 // noteKind leaves a server's lock file one byte long, and a mount's empty. That needs no room on the disk.
-func noteKind(lock int, mountpoint string) error {
-	if mountpoint != "" {
+func noteKind(lock int, point string) error {
+	if point != "" {
 		return syscall.Ftruncate(lock, 0)
 	}
 	return syscall.Ftruncate(lock, 1)
@@ -72,9 +72,9 @@ func holder(path string) int {
 
 // release helps a killed mount to finish dying. One of its threads may be asleep in the
 // kernel, behind a request that it will now never answer. Only aborting the mount wakes it.
-func release(pid int, mountpoint string) {
-	if mountpoint != "" && doomed(pid) {
-		mount.Detach(mountpoint)
+func release(pid int, point string) {
+	if point != "" && doomed(pid) {
+		mountpoint.Detach(point)
 	}
 }
 

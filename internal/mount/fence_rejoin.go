@@ -14,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -38,27 +39,27 @@ const otherMountsPatience = 200 * time.Millisecond
 var ErrNotMounted = errors.New("not the mount point of a Paddock filesystem")
 
 // Rejoin lets the mount at the mount point change things again, if it was fenced.
-func Rejoin(mountpoint string) error {
+func Rejoin(point string) error {
 	dated := fmt.Sprintf("%s.%d", rejoinAttribute, uptime())
-	if !mounted(mountpoint) {
-		return fmt.Errorf("%s is %w", mountpoint, ErrNotMounted)
+	if !mountpoint.IsMounted(point) {
+		return fmt.Errorf("%s is %w", point, ErrNotMounted)
 	}
 	failure := make([]byte, 1024)
-	n, err := unix.Getxattr(mountpoint, dated, failure)
+	n, err := unix.Getxattr(point, dated, failure)
 	if errors.Is(err, unix.EOPNOTSUPP) {
-		n, err = unix.Getxattr(mountpoint, rejoinAttribute, failure) // its program may know no dates
+		n, err = unix.Getxattr(point, rejoinAttribute, failure) // its program may know no dates
 	}
 	switch {
 	case errors.Is(err, unix.EOPNOTSUPP):
 		return nil // its program is from before mounts were held
 	case errors.Is(err, unix.EPERM):
-		return fmt.Errorf("only root may let %s rejoin", mountpoint)
+		return fmt.Errorf("only root may let %s rejoin", point)
 	case errors.Is(err, unix.EACCES):
-		return fmt.Errorf("the mount at %s refuses this program: run it in the mount's PID namespace", mountpoint)
+		return fmt.Errorf("the mount at %s refuses this program: run it in the mount's PID namespace", point)
 	case err != nil:
-		return fmt.Errorf("the mount at %s does not answer (%w); mount it again", mountpoint, err)
+		return fmt.Errorf("the mount at %s does not answer (%w); mount it again", point, err)
 	case n > 0:
-		return fmt.Errorf("%s has not rejoined: %s", mountpoint, failure[:n])
+		return fmt.Errorf("%s has not rejoined: %s", point, failure[:n])
 	}
 	return nil
 }

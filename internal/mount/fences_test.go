@@ -20,6 +20,7 @@ import (
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/lab/clustertest"
 	"github.com/paddockfs/paddock/internal/mount"
+	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 )
 
 func smallCluster(t *testing.T, flags ...string) *clustertest.Cluster {
@@ -323,7 +324,7 @@ func mountAt(t *testing.T, c *clustertest.Cluster, place, name string, launcher 
 	t.Cleanup(func() {
 		process.Signal(syscall.SIGKILL)
 		<-process.Ended()
-		mount.Detach(place)
+		mountpoint.Detach(place)
 	})
 	must(t, process.Ready(t.Context()))
 	return process
