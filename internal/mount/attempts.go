@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -43,10 +44,10 @@ func (fs *filesystem) attempt(patience int, work func() error) error {
 }
 
 // knockName is too long to be any file's, so the kernel never has it, and looks it up under a share in the directory's lock.
-var knockName = lobbyName + "?"
+var knockName = dentry.LobbyName + "?"
 
 // isLocked reports whether a call is seen to hold a directory's lock, or to wait for it.
 func (fs *filesystem) isLocked(dir uint64) bool {
-	knock := func() error { return touch(fs.pathTo(place{dir, knockName})) }
+	knock := func() error { return touch(fs.pathTo(dentry.Place{Parent: dir, Name: knockName})) }
 	return errors.Is(fs.attempt(lockedLooks, fs.echoing(knock)), errLocked)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 )
 
 // A file handle, as NFS servers and open_by_handle_at(2) use, is a node id. If the kernel has forgotten that node, it looks up "." in it.
@@ -15,9 +16,9 @@ import (
 
 // lookUpByHandle answers a look-up of "." or "..".
 func (fs *filesystem) lookUpByHandle(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	node, inode := in.NodeId, inodeIn(in.NodeId)
+	node, inode := in.NodeId, dentry.InodeIn(in.NodeId)
 	if name == ".." {
-		node, inode = 0, fs.nodes.inode(node)
+		node, inode = 0, fs.nodes.Inode(node)
 	}
 	if !fs.client.MayExist(inode) || fs.visitors.of(in) != nil { // a visitor wants only what the kernel has
 		return stale
@@ -35,14 +36,14 @@ func (fs *filesystem) lookUpByHandle(cancel <-chan struct{}, in *fuse.InHeader, 
 	case inode == paddock.Root && node == 0:
 		out.NodeId = fuse.FUSE_ROOT_ID
 		fillAttr(&out.Attr, &answer.Attr)
-	case inode == paddock.Root, answer.Links == 0, answer.IsDir() != isDir(in.NodeId):
+	case inode == paddock.Root, answer.Links == 0, answer.IsDir() != dentry.IsDir(in.NodeId):
 		err = syscall.ESTALE
 	case answer.IsDir():
-		out.NodeId = fs.nodes.foundByHandle(node, &answer.Attr)
+		out.NodeId = fs.nodes.FoundByHandle(node, &answer.Attr)
 		fs.acls.modes.note(out.NodeId, &answer.Attr, 1)
 		fillAttr(&out.Attr, &answer.Attr)
 	default:
-		fs.fillFound(&r, place{}, &answer, false, out)
+		fs.fillFound(&r, dentry.Place{}, &answer, false, out)
 	}
 	return r.end(err)
 }

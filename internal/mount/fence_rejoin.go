@@ -14,6 +14,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -123,7 +124,7 @@ func (fs *filesystem) drain(ctx context.Context) error {
 		for wait.For(draining, drainPatience) && !census.SeesAll() {
 		}
 	}()
-	_ = fs.device.Drain(draining, isDir) // fails only if it is cut short
+	_ = fs.device.Drain(draining, dentry.IsDir) // fails only if it is cut short
 	census.Suspect(others)
 	fs.takers.noteFence()
 	return cmp.Or(ctx.Err(), fs.retireLostFiles(ctx))

@@ -3,6 +3,8 @@ package mount
 import (
 	"slices"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 )
 
 // A directory becomes a bearer when one is brought beneath it (see submounts). If it has moved too, a look-up may
@@ -12,29 +14,15 @@ import (
 
 // expectBearer is for a look-up that is about to bring one into a directory.
 func (fs *filesystem) expectBearer(r *request, parent uint64) {
-	above := fs.nodes.expect(parent)
+	above := fs.nodes.Expect(parent)
 	deadline := time.Now().Add(asidePatience)
-	for _, walker := range fs.trails.threads.Keys() {
-		seen := fs.trails.of(walker).latest
-		missed := func(dir alias) bool {
-			return seen.inode != dir.inode && (seen.at == dir.place || seen.at == dir.former)
+	for _, walker := range fs.trails.Threads.Keys() {
+		seen := fs.trails.Of(walker).Latest
+		missed := func(dir dentry.Alias) bool {
+			return seen.Inode != dir.Inode && (seen.At == dir.Place || seen.At == dir.Former)
 		}
-		if walker != r.thread() && time.Since(seen.when) < stepLasts && slices.ContainsFunc(above, missed) {
-			fs.awaitThread(walker, deadline, func() bool { return fs.trails.of(walker).latest != seen })
+		if walker != r.thread() && time.Since(seen.When) < dentry.StepLasts && slices.ContainsFunc(above, missed) {
+			fs.awaitThread(walker, deadline, func() bool { return fs.trails.Of(walker).Latest != seen })
 		}
 	}
 }
-
-// expect marks a directory and those above it, and returns them.
-func (n *nodes) expect(node uint64) (above []alias) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	for a := n.aliases[node]; a != nil && len(above) < len(n.aliases); a = n.aliases[a.place.parent] {
-		a.expected = time.Now()
-		above = append(above, *a)
-	}
-	return above
-}
-
-// expects reports whether a bearer may be on its way to somewhere beneath the directory.
-func (n *nodes) expects(dir alias) bool { return time.Since(n.get(dir.id).expected) < stepLasts }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -34,11 +35,11 @@ type covers struct {
 
 type carriage struct {
 	link     hardLink
-	from, to place
+	from, to dentry.Place
 }
 
 // found is for a reply that puts a file at a name. A link that has been carried stays under its covered name.
-func (cs *covers) found(file *api.Attr, at place) {
+func (cs *covers) found(file *api.Attr, at dentry.Place) {
 	link := linkFound(file)
 	if link.serial == 0 && cs.linkAt(at).file == link.file {
 		return // the kernel keeps the name that it had
@@ -51,13 +52,13 @@ func (cs *covers) found(file *api.Attr, at place) {
 	cs.put(link, at)
 }
 
-func (cs *covers) isBusy(at place) bool {
+func (cs *covers) isBusy(at dentry.Place) bool {
 	_, busy := cs.carried.Load(at)
 	return busy
 }
 
 // spareCovers returns the failure that must take the place of a look-up's outcome, if any.
-func (fs *filesystem) spareCovers(r *request, at place, attr *api.Attr, err error) error {
+func (fs *filesystem) spareCovers(r *request, at dentry.Place, attr *api.Attr, err error) error {
 	cs, found := &fs.submounts.covers, linkFound(attr)
 	had := cs.linkAt(at)
 	switch {
@@ -73,7 +74,7 @@ func (fs *filesystem) spareCovers(r *request, at place, attr *api.Attr, err erro
 	if had.file != 0 {
 		// The kernel detaches the mount on a link that has been removed, unless the name still leads to the same file.
 		if had.serial != 0 && (had.file == found.file || fs.linkExists(r.ctx, had)) && fs.bears(at) {
-			return fs.carry(&carriage{had, at, place{lobbyNode, fmt.Sprintf("file%d.%d", had.file, had.serial)}})
+			return fs.carry(&carriage{had, at, dentry.Place{Parent: dentry.LobbyNode, Name: fmt.Sprintf("file%d.%d", had.file, had.serial)}})
 		}
 		if !cs.isBusy(at) {
 			cs.drop(had, at)
@@ -83,7 +84,7 @@ func (fs *filesystem) spareCovers(r *request, at place, attr *api.Attr, err erro
 	switch {
 	case known && from != at && fs.bears(from):
 		return fs.carry(&carriage{found, from, at})
-	case known && (cs.isBusy(from) || fs.nodes.leftSince(from, r.ctx.began)), cs.isBusy(at), had.file != 0 && fs.nodes.leftSince(at, r.ctx.began):
+	case known && (cs.isBusy(from) || fs.nodes.LeftSince(from, r.ctx.began)), cs.isBusy(at), had.file != 0 && fs.nodes.LeftSince(at, r.ctx.began):
 		return errTryAgain
 	}
 	cs.delivered.Delete(found)
@@ -120,7 +121,7 @@ func (fs *filesystem) carry(c *carriage) error {
 			cs.drop(c.link, c.from)
 			return err
 		}
-		fs.nodes.left.Add(c.from, time.Now()) // for spareBearers, since a late check of that name would follow the file
+		fs.nodes.Left.Add(c.from, time.Now()) // for spareBearers, since a late check of that name would follow the file
 		return nil
 	}))
 	if err != errLocked {
@@ -168,12 +169,12 @@ func (cs *covers) carriageOf(in *fuse.InHeader) *carriage {
 }
 
 // lookUpCarried shows a porter the kernel's own tree.
-func (fs *filesystem) lookUpCarried(r *request, c *carriage, at place, out *fuse.EntryOut) error {
+func (fs *filesystem) lookUpCarried(r *request, c *carriage, at dentry.Place, out *fuse.EntryOut) error {
 	switch at {
 	case c.to:
 		return syscall.ENOENT
-	case place{fuse.FUSE_ROOT_ID, lobbyName}:
-		out.NodeId, out.Attr = lobbyNode, lobbyAttr()
+	case dentry.Place{Parent: fuse.FUSE_ROOT_ID, Name: dentry.LobbyName}:
+		out.NodeId, out.Attr = dentry.LobbyNode, lobbyAttr()
 		return nil
 	case c.from:
 		attr, err := fs.client.GetAttr(r.ctx, c.link.file)
@@ -185,7 +186,7 @@ func (fs *filesystem) lookUpCarried(r *request, c *carriage, at place, out *fuse
 		fs.fillEntry(r, out, &attr, at)
 		return nil
 	}
-	return fs.echo(fs.nodes.at(at), out)
+	return fs.echo(fs.nodes.At(at), out)
 }
 
 // arrive answers a porter's rename.
@@ -199,7 +200,7 @@ func (fs *filesystem) sweepCovers(ctx context.Context) {
 	cs := &fs.submounts.covers
 	for key := range cs.delivered.Range {
 		link := key.(hardLink)
-		if at, known := cs.placeOf(link); !known || at.parent == lobbyNode && !fs.linkExists(ctx, link) && fs.evict(at) {
+		if at, known := cs.placeOf(link); !known || at.Parent == dentry.LobbyNode && !fs.linkExists(ctx, link) && fs.evict(at) {
 			cs.drop(link, at)
 			cs.delivered.Delete(key)
 		}

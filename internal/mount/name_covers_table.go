@@ -8,6 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 )
 
 // A hardLink is one of a file's links, under whatever name it has by now. See schema.Inode.Serials.
@@ -28,29 +29,29 @@ func linkFound(attr *api.Attr) hardLink {
 // linkPlaces has where the kernel last found each link of the files that it holds. A link has one place, and a place one link.
 type linkPlaces struct {
 	mu      sync.Mutex
-	byPlace map[place]hardLink
+	byPlace map[dentry.Place]hardLink
 	byFile  map[paddock.Inode][]placedLink
 }
 
 type placedLink struct {
 	serial uint64
-	at     place
+	at     dentry.Place
 }
 
-func (ps *linkPlaces) linkAt(at place) hardLink {
+func (ps *linkPlaces) linkAt(at dentry.Place) hardLink {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	return ps.byPlace[at]
 }
 
-func (ps *linkPlaces) placeOf(link hardLink) (at place, known bool) {
+func (ps *linkPlaces) placeOf(link hardLink) (at dentry.Place, known bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	return ps.find(link)
 }
 
 // otherPlaces returns those that have a link of the file, but for one.
-func (ps *linkPlaces) otherPlaces(file paddock.Inode, than place) (places []place) {
+func (ps *linkPlaces) otherPlaces(file paddock.Inode, than dentry.Place) (places []dentry.Place) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for _, link := range ps.byFile[file] {
@@ -61,14 +62,14 @@ func (ps *linkPlaces) otherPlaces(file paddock.Inode, than place) (places []plac
 	return places
 }
 
-func (ps *linkPlaces) put(link hardLink, at place) {
+func (ps *linkPlaces) put(link hardLink, at dentry.Place) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	ps.move(link, at)
 }
 
 // drop empties a place, unless another link has come there.
-func (ps *linkPlaces) drop(link hardLink, at place) {
+func (ps *linkPlaces) drop(link hardLink, at dentry.Place) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if ps.byPlace[at] == link {
@@ -77,7 +78,7 @@ func (ps *linkPlaces) drop(link hardLink, at place) {
 }
 
 // renamed follows a rename through this mount.
-func (ps *linkPlaces) renamed(from, to place, flags uint32) {
+func (ps *linkPlaces) renamed(from, to dentry.Place, flags uint32) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	source, target := ps.byPlace[from], ps.byPlace[to]
@@ -98,17 +99,17 @@ func (ps *linkPlaces) forget(file paddock.Inode) {
 
 // The methods below need mu.
 
-func (ps *linkPlaces) find(link hardLink) (at place, known bool) {
+func (ps *linkPlaces) find(link hardLink) (at dentry.Place, known bool) {
 	for _, placed := range ps.byFile[link.file] {
 		if placed.serial == link.serial {
 			return placed.at, true
 		}
 	}
-	return place{}, false
+	return dentry.Place{}, false
 }
 
 // move only empties the place if it is given the zero hardLink.
-func (ps *linkPlaces) move(link hardLink, to place) {
+func (ps *linkPlaces) move(link hardLink, to dentry.Place) {
 	if ps.byPlace[to] == link {
 		return
 	}
@@ -119,12 +120,12 @@ func (ps *linkPlaces) move(link hardLink, to place) {
 		return
 	}
 	if ps.byPlace == nil {
-		ps.byPlace, ps.byFile = map[place]hardLink{}, map[paddock.Inode][]placedLink{}
+		ps.byPlace, ps.byFile = map[dentry.Place]hardLink{}, map[paddock.Inode][]placedLink{}
 	}
 	ps.byPlace[to], ps.byFile[link.file] = link, append(ps.byFile[link.file], placedLink{link.serial, to})
 }
 
-func (ps *linkPlaces) empty(at place) {
+func (ps *linkPlaces) empty(at dentry.Place) {
 	link, taken := ps.byPlace[at]
 	if !taken {
 		return

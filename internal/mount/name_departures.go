@@ -7,6 +7,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 )
 
 // departures has a *departure for each place from which this mount has lately renamed a directory.
@@ -18,16 +19,16 @@ import (
 type departures struct{ places sync.Map }
 
 type departure struct {
-	dir alias
+	dir dentry.Alias
 	// asked is just before the servers were.
 	asked time.Time
 }
 
 // add returns what undoes it, for a rename that fails.
-func (ds *departures) add(dirs map[place]alias) (undo func()) {
-	added := map[place]*departure{}
+func (ds *departures) add(dirs map[dentry.Place]dentry.Alias) (undo func()) {
+	added := map[dentry.Place]*departure{}
 	for at, dir := range dirs {
-		if dir.id != 0 {
+		if dir.ID != 0 {
 			added[at] = &departure{dir, time.Now()}
 			ds.places.Store(at, added[at])
 		}
@@ -42,50 +43,50 @@ func (ds *departures) add(dirs map[place]alias) (undo func()) {
 }
 
 // checksDeparted returns the directory, if any, that a look-up may be checking under its old name.
-func (fs *filesystem) checksDeparted(r *request, at place, found paddock.Inode) alias {
+func (fs *filesystem) checksDeparted(r *request, at dentry.Place, found paddock.Inode) dentry.Alias {
 	dir := fs.departedSince(r, at, found)
-	if dir.id == 0 {
+	if dir.ID == 0 {
 		return dir
 	}
 	if stack := fs.threads.Stack(r.thread()); !stack.Revalidates() || stack.HoldsParent() {
-		return alias{}
+		return dentry.Alias{}
 	}
 	return dir
 }
 
 // departedSince returns the directory, if any, that may have left the place since the caller picked the name.
-func (fs *filesystem) departedSince(r *request, at place, found paddock.Inode) alias {
+func (fs *filesystem) departedSince(r *request, at dentry.Place, found paddock.Inode) dentry.Alias {
 	entry, _ := fs.pins.departures.places.Load(at)
 	d, _ := entry.(*departure)
-	if d == nil || d.dir.inode == found {
-		return alias{}
+	if d == nil || d.dir.Inode == found {
+		return dentry.Alias{}
 	}
-	seen, dir := fs.trails.of(r.thread()), fs.nodes.get(d.dir.id)
-	movedOnlyHere := dir.steps-d.dir.steps == dir.renames-d.dir.renames
-	if seen.steppedAt.After(d.asked) || dir.id == 0 || dir.dead || dir.roams || !movedOnlyHere {
-		return alias{}
+	seen, dir := fs.trails.Of(r.thread()), fs.nodes.Get(d.dir.ID)
+	movedOnlyHere := dir.Steps-d.dir.Steps == dir.Renames-d.dir.Renames
+	if seen.SteppedAt.After(d.asked) || dir.ID == 0 || dir.Dead || dir.Roams || !movedOnlyHere {
+		return dentry.Alias{}
 	}
 	// If the name is taken, a walker has picked what is there now, unless it went unheard by a loan from before the rename.
-	loan := fs.dirLoans.of(r.inode, at.parent)
-	unheard := seen.within != at.parent && loan.since.Before(d.asked) && loan.endsBy.After(seen.steppedAt) && loan.endsBy.After(seen.latest.when)
-	if taken := found != 0 || dir.place == at || fs.nodes.at(at).id != 0; taken && !unheard {
-		return alias{}
+	loan := fs.dirLoans.Of(r.inode, at.Parent)
+	unheard := seen.Within != at.Parent && loan.Since.Before(d.asked) && loan.EndsBy.After(seen.SteppedAt) && loan.EndsBy.After(seen.Latest.When)
+	if taken := found != 0 || dir.Place == at || fs.nodes.At(at).ID != 0; taken && !unheard {
+		return dentry.Alias{}
 	}
 	return dir
 }
 
 // spareDeparted answers such a look-up. If another directory has the name by now, either answer might drop one.
-func (fs *filesystem) spareDeparted(r *request, at place, dir alias, out *fuse.EntryOut) error {
-	if other := fs.nodes.at(at); other.id != 0 && other.id != dir.id {
+func (fs *filesystem) spareDeparted(r *request, at dentry.Place, dir dentry.Alias, out *fuse.EntryOut) error {
+	if other := fs.nodes.At(at); other.ID != 0 && other.ID != dir.ID {
 		return errTryAgain
 	}
 	return fs.echoFresh(r, dir, out)
 }
 
 // echoFresh is echo with today's permissions. A reply overrules those that it overtakes, whoever they are for.
-func (fs *filesystem) echoFresh(r *request, dir alias, out *fuse.EntryOut) error {
-	attr, err := fs.client.GetAttr(r.ctx, dir.inode)
-	if dir.attr, err = fs.nodes.outlast(dir.id, attr, err); err != nil {
+func (fs *filesystem) echoFresh(r *request, dir dentry.Alias, out *fuse.EntryOut) error {
+	attr, err := fs.client.GetAttr(r.ctx, dir.Inode)
+	if dir.Attr, err = fs.nodes.Outlast(dir.ID, attr, err); err != nil {
 		return errTryAgain
 	}
 	return fs.echo(dir, out)

@@ -48,20 +48,20 @@ func linkOf(dir *api.Attr) schema.Link { return schema.Link{Dir: dir.Parent, Nam
 
 // heldLink returns the name that the kernel has for a directory.
 func (fs *filesystem) heldLink(node uint64) schema.Link {
-	dir := fs.nodes.get(node)
-	if dir.isAside && dir.landed {
-		dir.place = dir.aside
+	dir := fs.nodes.Get(node)
+	if dir.IsAside && dir.Landed {
+		dir.Place = dir.Aside
 	}
-	return schema.Link{Dir: fs.nodes.inode(dir.place.parent), Name: dir.place.name}
+	return schema.Link{Dir: fs.nodes.Inode(dir.Place.Parent), Name: dir.Place.Name}
 }
 
 // isAstray reports whether the kernel has a directory anywhere but in its place, other than for a rename through this mount.
 func (fs *filesystem) isAstray(node uint64, attr *api.Attr) bool {
-	dir := fs.nodes.get(node)
-	if attr.Parent == 0 || dir.isLoose() || !dir.vacated && fs.heldLink(node) == linkOf(attr) {
+	dir := fs.nodes.Get(node)
+	if attr.Parent == 0 || dir.IsLoose() || !dir.Vacated && fs.heldLink(node) == linkOf(attr) {
 		return false
 	}
-	renaming, _ := fs.pins.parents.Load(dir.place.parent)
+	renaming, _ := fs.pins.parents.Load(dir.Place.Parent)
 	p, _ := renaming.(*pin)
 	return p == nil || !p.moves(node)
 }
@@ -83,7 +83,7 @@ func (fs *filesystem) keepInPlace(r *request, node uint64, attr api.Attr) error 
 		fs.guide(node, attr.Inode) // a create or an unlink holds the directory's lock, for which a rename may wait with the one that a move needs
 		return nil
 	}
-	climbs := r.thread().MayClimb(call) || proc.Climbs(fs.trails.of(r.thread()).latest.target)
+	climbs := r.thread().MayClimb(call) || proc.Climbs(fs.trails.Of(r.thread()).Latest.Target)
 	for range maxTours {
 		t := fs.guide(node, attr.Inode)
 		var enough <-chan time.Time

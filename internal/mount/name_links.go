@@ -50,12 +50,12 @@ func (l linked) looksUnlinked(attr *api.Attr) bool {
 // The kernel would look again only once. It takes any regular file for the answer.
 func (fs *filesystem) link(r *request, source paddock.Inode, name string) (api.Attr, error) {
 	attr, err := fs.client.Link(r.ctx, r.caller, source, r.inode, name)
-	found := fs.trails.of(r.thread()).file
-	if !errors.Is(err, syscall.ESTALE) || found.inode != source || !linksByName(r.thread()) {
+	found := fs.trails.Of(r.thread()).File
+	if !errors.Is(err, syscall.ESTALE) || found.Inode != source || !linksByName(r.thread()) {
 		return attr, err
 	}
 	for errors.Is(err, syscall.ESTALE) && time.Since(r.ctx.began) < fs.client.Patience() {
-		next, failure := fs.client.Walk(r.ctx, r.caller, found.name.Dir, found.name.Name)
+		next, failure := fs.client.Walk(r.ctx, r.caller, found.Name.Dir, found.Name.Name)
 		if failure != nil || next.Inode == source || next.Mode&unix.S_IFMT != unix.S_IFREG {
 			break
 		}

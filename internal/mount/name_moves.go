@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -39,21 +40,21 @@ type moves struct {
 }
 
 type move struct {
-	dir  alias
-	spot place
+	dir  dentry.Alias
+	spot dentry.Place
 	done chan struct{}
 }
 
 // fillMoved is for a look-up that has found a directory. It reports whether it has made the reply. If not, nodes.found can.
-func (fs *filesystem) fillMoved(r *request, had alias, source, now sighting, found *api.Attr, out *fuse.EntryOut) bool {
+func (fs *filesystem) fillMoved(r *request, had dentry.Alias, source, now dentry.Sighting, found *api.Attr, out *fuse.EntryOut) bool {
 	switch {
-	case source.inode == now.inode && !fs.nodes.latestOf(now.inode).roams:
-		out.NodeId = fs.nodes.foundAnew(found, now.at) // a rename whose target got the node of its source would succeed unasked
+	case source.Inode == now.Inode && !fs.nodes.LatestOf(now.Inode).Roams:
+		out.NodeId = fs.nodes.FoundAnew(found, now.At) // a rename whose target got the node of its source would succeed unasked
 		fs.acls.modes.note(out.NodeId, found, 1)
 		fillAttr(&out.Attr, found)
 		return true
-	case had.inode == now.inode && fs.nodes.wasRenamed(had):
-		had.attr = *found // the name was true when it was checked, but the node must not be brought back to it
+	case had.Inode == now.Inode && fs.nodes.WasRenamed(had):
+		had.Attr = *found // the name was true when it was checked, but the node must not be brought back to it
 		return fs.echo(had, out) == nil
 	}
 	fs.followMove(r, now)
@@ -61,35 +62,35 @@ func (fs *filesystem) fillMoved(r *request, had alias, source, now sighting, fou
 }
 
 // followMove readies the node, if any, that the kernel has for the directory in another place.
-func (fs *filesystem) followMove(r *request, now sighting) {
-	dir := fs.nodes.toBring(now.inode, now.at)
-	if dir.id == 0 {
+func (fs *filesystem) followMove(r *request, now dentry.Sighting) {
+	dir := fs.nodes.ToBring(now.Inode, now.At)
+	if dir.ID == 0 {
 		return
 	}
-	if there := fs.nodes.at(now.at); there.inode == now.inode && fs.isBearer(there) {
-		fs.nodes.disown(dir)
+	if there := fs.nodes.At(now.At); there.Inode == now.Inode && fs.isBearer(there) {
+		fs.nodes.Disown(dir)
 		return
 	}
 	// If this fails, the directory gets a new node.
 	renames := r.thread().IsIn(unix.SYS_RENAMEAT2)
 	var err error
 	switch {
-	case renames && dir.place.parent == now.at.parent && !dir.isAside: // its lock keeps us out, but the node is in that parent already
-		if fs.nodes.setAside(dir, dir.place) {
-			fs.nodes.land(dir.id, dir.place)
+	case renames && dir.Place.Parent == now.At.Parent && !dir.IsAside: // its lock keeps us out, but the node is in that parent already
+		if fs.nodes.SetAside(dir, dir.Place) {
+			fs.nodes.Land(dir.ID, dir.Place)
 		}
-	case renames && dir.opens == 0:
-		err = fs.setAside(dir, now.at.parent, lockedLooks)
+	case renames && dir.Opens == 0:
+		err = fs.setAside(dir, now.At.Parent, lockedLooks)
 	default:
-		err = fs.setAside(dir, now.at.parent, asideLooks)
+		err = fs.setAside(dir, now.At.Parent, asideLooks)
 	}
-	fs.nodes.leaveBehind(dir, err != nil && (renames || fs.isOwn(r.thread())))
+	fs.nodes.LeaveBehind(dir, err != nil && (renames || fs.isOwn(r.thread())))
 }
 
 // refusesSecondNode is for the open of a directory that is open by another node, whose flock it would not meet.
 // ESTALE has the kernel check the name again, which holds no lock, and so can bring that node back.
 func (fs *filesystem) refusesSecondNode(node uint64, by proc.Thread) bool {
-	if !fs.nodes.isSecond(node) || fs.retries.underWay(by) {
+	if !fs.nodes.IsSecond(node) || fs.retries.underWay(by) {
 		return false
 	}
 	fs.retries.spend(by)
@@ -97,17 +98,17 @@ func (fs *filesystem) refusesSecondNode(node uint64, by proc.Thread) bool {
 }
 
 // setAside returns errLocked if the parent is locked for so many looks, as it would be by the caller's own rename.
-func (fs *filesystem) setAside(dir alias, parent uint64, looks int) error {
-	m := &move{dir, place{parent, fmt.Sprintf("%s%d.%d", lobbyName, dir.id, fs.moves.count.Add(1))}, make(chan struct{})}
-	for other, busy := fs.moves.underWay.LoadOrStore(dir.id, m); busy; other, busy = fs.moves.underWay.LoadOrStore(dir.id, m) {
+func (fs *filesystem) setAside(dir dentry.Alias, parent uint64, looks int) error {
+	m := &move{dir, dentry.Place{Parent: parent, Name: fmt.Sprintf("%s%d.%d", dentry.LobbyName, dir.ID, fs.moves.count.Add(1))}, make(chan struct{})}
+	for other, busy := fs.moves.underWay.LoadOrStore(dir.ID, m); busy; other, busy = fs.moves.underWay.LoadOrStore(dir.ID, m) {
 		<-other.(*move).done
 	}
 	defer close(m.done)
-	defer fs.moves.underWay.Delete(dir.id)
-	if now := fs.nodes.get(dir.id); now.isAsideIn(parent) || now.place != dir.place && now.place.parent == parent && !now.isAside {
+	defer fs.moves.underWay.Delete(dir.ID)
+	if now := fs.nodes.Get(dir.ID); now.IsAsideIn(parent) || now.Place != dir.Place && now.Place.Parent == parent && !now.IsAside {
 		return nil // another look-up has seen to it
 	}
-	time.Sleep(time.Until(dir.arrived.Add(stragglerPause))) // the kernel may have yet to finish its last move
+	time.Sleep(time.Until(dir.Arrived.Add(stragglerPause))) // the kernel may have yet to finish its last move
 	err := fs.attempt(looks, fs.echoing(func() error {
 		for began := time.Now(); ; time.Sleep(lookPause / 4) {
 			if err := touch(fs.pathTo(m.spot)); !errors.Is(err, unix.ESTALE) || time.Since(began) > asidePatience {
@@ -116,17 +117,17 @@ func (fs *filesystem) setAside(dir alias, parent uint64, looks int) error {
 		}
 	}))
 	if err == nil {
-		fs.nodes.land(dir.id, m.spot)
+		fs.nodes.Land(dir.ID, m.spot)
 	}
 	return err
 }
 
 // lookUpHidden answers a thread of the mount that knocks, or sets a node aside. Either has a share in the parent's lock.
-func (fs *filesystem) lookUpHidden(at place, out *fuse.EntryOut) error {
-	node, _, _ := strings.Cut(at.name[len(lobbyName):], ".")
-	found, _ := fs.moves.underWay.Load(parkedNode(node))
-	if m, _ := found.(*move); m != nil && m.spot == at && fs.nodes.setAside(m.dir, at) {
-		return fs.echo(fs.nodes.get(m.dir.id), out)
+func (fs *filesystem) lookUpHidden(at dentry.Place, out *fuse.EntryOut) error {
+	node, _, _ := strings.Cut(at.Name[len(dentry.LobbyName):], ".")
+	found, _ := fs.moves.underWay.Load(dentry.ParkedNode(node))
+	if m, _ := found.(*move); m != nil && m.spot == at && fs.nodes.SetAside(m.dir, at) {
+		return fs.echo(fs.nodes.Get(m.dir.ID), out)
 	}
 	return unix.ENAMETOOLONG
 }

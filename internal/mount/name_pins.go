@@ -10,6 +10,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -41,7 +42,7 @@ type pins struct {
 type pin struct {
 	by proc.Thread
 	// dirs has what the kernel had under each name before, or the zero alias.
-	dirs map[place]alias
+	dirs map[dentry.Place]dentry.Alias
 	// answered says that the kernel may have the reply.
 	answered atomic.Bool
 	// settled is closed once it has acted on that, which it had by settledAt.
@@ -59,11 +60,11 @@ func (p *pin) hasReturned() bool {
 	return ok && !running && call.Number != unix.SYS_RENAMEAT2 || unix.Kill(int(p.by), 0) == unix.ESRCH
 }
 
-func (ps *pins) add(by proc.Thread, dirs map[place]alias, bearer bool) *pin {
+func (ps *pins) add(by proc.Thread, dirs map[dentry.Place]dentry.Alias, bearer bool) *pin {
 	p := &pin{by: by, dirs: dirs, settled: make(chan struct{})}
 	for at, dir := range dirs {
-		ps.parents.Store(at.parent, p)
-		if dir.id != 0 && bearer {
+		ps.parents.Store(at.Parent, p)
+		if dir.ID != 0 && bearer {
 			ps.places.Store(at, p)
 		}
 	}
@@ -77,7 +78,7 @@ func (ps *pins) release(p *pin) {
 		close(p.settled)
 	})
 	for at := range p.dirs {
-		ps.parents.CompareAndDelete(at.parent, p)
+		ps.parents.CompareAndDelete(at.Parent, p)
 	}
 }
 
@@ -88,7 +89,7 @@ func (ps *pins) forget(p *pin) {
 }
 
 // crossed returns the rename, if any, that the kernel may have made since it picked a name to check.
-func (ps *pins) crossed(at place, picked time.Time) *pin {
+func (ps *pins) crossed(at dentry.Place, picked time.Time) *pin {
 	found, ok := ps.places.Load(at)
 	if !ok {
 		return nil
@@ -101,7 +102,7 @@ func (ps *pins) crossed(at place, picked time.Time) *pin {
 
 func (p *pin) moves(node uint64) bool {
 	for _, dir := range p.dirs {
-		if dir.id == node {
+		if dir.ID == node {
 			return true
 		}
 	}
@@ -118,31 +119,31 @@ func (p *pin) isSettled() bool {
 }
 
 // rename makes a rename, and pins its names if either is a directory's.
-func (fs *filesystem) rename(r *request, from, to place, request api.RenameRequest) error {
-	last := fs.trails.of(r.thread()).latest
-	wasFree := request.Flags&unix.RENAME_NOREPLACE != 0 || last.at == to && last.inode == 0
+func (fs *filesystem) rename(r *request, from, to dentry.Place, request api.RenameRequest) error {
+	last := fs.trails.Of(r.thread()).Latest
+	wasFree := request.Flags&unix.RENAME_NOREPLACE != 0 || last.At == to && last.Inode == 0
 	move := func() error {
 		err := fs.client.Rename(r.ctx, r.caller, request)
 		if err == nil {
-			fs.nodes.renamed(from, to, request.Flags, wasFree)
+			fs.nodes.Renamed(from, to, request.Flags, wasFree)
 			fs.submounts.covers.renamed(from, to, request.Flags)
 		}
 		return err
 	}
-	source, target := fs.nodes.at(from), fs.nodes.at(to)
-	if source.id == 0 && target.id == 0 {
+	source, target := fs.nodes.At(from), fs.nodes.At(to)
+	if source.ID == 0 && target.ID == 0 {
 		return move()
 	}
 	bearer := fs.isBearer(source, target)
-	p := fs.pins.add(r.thread(), map[place]alias{from: source, to: target}, bearer)
-	fs.nodes.setPinned(bearer, source.id, target.id)
-	defer fs.nodes.setPinned(false, source.id, target.id)
-	fs.hearSteps(from.parent, to.parent)
+	p := fs.pins.add(r.thread(), map[dentry.Place]dentry.Alias{from: source, to: target}, bearer)
+	fs.nodes.SetPinned(bearer, source.ID, target.ID)
+	defer fs.nodes.SetPinned(false, source.ID, target.ID)
+	fs.hearSteps(from.Parent, to.Parent)
 	deadline := time.Now().Add(stepPatience)
-	for walker, stepped := range fs.trails.walkers(from.parent, to.parent) {
+	for walker, stepped := range fs.trails.Walkers(from.Parent, to.Parent) {
 		fs.awaitThread(walker, deadline, func() bool {
-			now := fs.trails.of(walker)
-			return now.within == 0 || now.steppedAt != stepped
+			now := fs.trails.Of(walker)
+			return now.Within == 0 || now.SteppedAt != stepped
 		})
 	}
 	undo := fs.pins.departures.add(p.dirs)
@@ -175,7 +176,7 @@ func (fs *filesystem) awaitThread(t proc.Thread, deadline time.Time, heard func(
 
 // settle waits for the kernel's move. Its link cannot succeed, but first takes the lock that the rename holds.
 // That is surer than awaitThread, but keeps the mount busy after the rename has returned.
-func (fs *filesystem) settle(p *pin, to place) {
+func (fs *filesystem) settle(p *pin, to dentry.Place) {
 	fs.device.AsOutsider(fs.echoing(func() error { return unix.Link("/", fs.pathTo(to)) }))
 	fs.pins.release(p)
 	time.AfterFunc(pinLasts, func() { fs.pins.forget(p) })
@@ -188,12 +189,12 @@ func (fs *filesystem) step(r *request, in *fuse.InHeader, dir *client.Answer) {
 	}
 	fs.parkMoved(r, in.NodeId, dir)
 	for deadline := time.Now().Add(stepPatience); ; {
-		fs.trails.step(r.thread(), in.NodeId) // first, so that either the rename sees the step, or the step the pin
+		fs.trails.Step(r.thread(), in.NodeId) // first, so that either the rename sees the step, or the step the pin
 		found, pinned := fs.pins.parents.Load(in.NodeId)
 		if !pinned || time.Now().After(deadline) {
 			return
 		}
-		fs.trails.leave(r.thread())
+		fs.trails.Leave(r.thread())
 		fs.awaitPin(found.(*pin), r.thread(), deadline)
 	}
 }
@@ -212,12 +213,12 @@ func (fs *filesystem) awaitPin(p *pin, asker proc.Thread, deadline time.Time) {
 }
 
 // spareCrossed answers a look-up that may have crossed a pinned rename, if what it found is still what the kernel has.
-func (fs *filesystem) spareCrossed(p *pin, at place, found *api.Attr, out *fuse.EntryOut) error {
+func (fs *filesystem) spareCrossed(p *pin, at dentry.Place, found *api.Attr, out *fuse.EntryOut) error {
 	dir := p.dirs[at]
-	if p.answered.Load() || found.Inode != dir.inode {
+	if p.answered.Load() || found.Inode != dir.Inode {
 		return errTryAgain
 	}
-	dir.attr = *found
+	dir.Attr = *found
 	return fs.echo(dir, out)
 }
 
@@ -237,12 +238,12 @@ func (fs *filesystem) isEchoed(in *fuse.InHeader) bool {
 }
 
 // echo answers a look-up with what the kernel has. A server might refuse the mount's own user.
-func (fs *filesystem) echo(had alias, out *fuse.EntryOut) error {
-	if !fs.nodes.hold(had.id) {
+func (fs *filesystem) echo(had dentry.Alias, out *fuse.EntryOut) error {
+	if !fs.nodes.Hold(had.ID) {
 		return errTryAgain
 	}
-	out.NodeId = had.id
-	fs.acls.modes.note(had.id, &had.attr, 1)
-	fillAttr(&out.Attr, &had.attr)
+	out.NodeId = had.ID
+	fs.acls.modes.note(had.ID, &had.Attr, 1)
+	fillAttr(&out.Attr, &had.Attr)
 	return nil
 }

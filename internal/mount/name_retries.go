@@ -15,6 +15,7 @@ import (
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/client/cache"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -93,16 +94,16 @@ func (rs retries) follow(by proc.Thread, name schema.Link, foundDir bool) *api.A
 // If that is the wrong one, the server says ESTALE, which has the kernel look again.
 //
 // A second try has no such way out, so it is not checked. One that is slow gets EBUSY instead, if the wrong directory is open.
-func (fs *filesystem) empty(r *request, at place, change func(believed paddock.Inode) error) error {
-	name, dir := schema.Link{Dir: fs.nodes.inode(at.parent), Name: at.name}, fs.nodes.at(at)
+func (fs *filesystem) empty(r *request, at dentry.Place, change func(believed paddock.Inode) error) error {
+	name, dir := schema.Link{Dir: fs.nodes.Inode(at.Parent), Name: at.Name}, fs.nodes.At(at)
 	last, _ := fs.retries.emptying.Peek(r.thread())
 	fs.retries.emptying.Remove(r.thread())
-	if fs.retries.underWay(r.thread()) || last == name && dir.opens == 0 {
+	if fs.retries.underWay(r.thread()) || last == name && dir.Opens == 0 {
 		return change(0)
 	}
-	err := change(dir.inode)
+	err := change(dir.Inode)
 	switch {
-	case dir.id == 0 || !errors.Is(err, syscall.ESTALE):
+	case dir.ID == 0 || !errors.Is(err, syscall.ESTALE):
 	case last == name:
 		return syscall.EBUSY
 	default:
@@ -173,7 +174,7 @@ func (fs *filesystem) mayFollow(r *request, parent uint64, link *api.Attr) bool 
 	if strings.Contains(link.Target, "/") || link.Target == "." || link.Target == ".." {
 		return false
 	}
-	if !r.thread().FollowsLinksOn(fs.number) || r.thread().IsIn(unix.SYS_OPENAT2) || fs.bears(place{parent, link.Target}) {
+	if !r.thread().FollowsLinksOn(fs.number) || r.thread().IsIn(unix.SYS_OPENAT2) || fs.bears(dentry.Place{Parent: parent, Name: link.Target}) {
 		return false
 	}
 	if link.UID == r.caller.UID {

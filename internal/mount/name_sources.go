@@ -5,34 +5,35 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // renameSource notes a look-up. If that is of a rename's target, it returns what was found at the source, unless that cannot matter.
 //
 // Two look-ups with no step between them are a rename's (see trails). But a step into a lent directory is not heard. There /proc must say.
-func (fs *filesystem) renameSource(r *request, now sighting) sighting {
-	source := fs.trails.follow(r.thread(), now)
-	loan := fs.dirLoans.of(now.name.Dir, now.at.parent)
-	if now.inode == 0 || !lendsDirs() || source.inode == 0 || loan.endsBy.Before(source.when) {
+func (fs *filesystem) renameSource(r *request, now dentry.Sighting) dentry.Sighting {
+	source := fs.trails.Follow(r.thread(), now)
+	loan := fs.dirLoans.Of(now.Name.Dir, now.At.Parent)
+	if now.Inode == 0 || !lendsDirs() || source.Inode == 0 || loan.EndsBy.Before(source.When) {
 		return source
 	}
 	// If the target was there when the source was found, what the kernel says of the two was true then.
-	thereSince := func(then time.Time) bool { return loan.since.Before(then) && time.Now().Before(loan.until) }
-	if source.inode == now.name.Dir || source.name != now.name && thereSince(source.when) {
-		return sighting{}
+	thereSince := func(then time.Time) bool { return loan.Since.Before(then) && time.Now().Before(loan.Until) }
+	if source.Inode == now.Name.Dir || source.Name != now.Name && thereSince(source.When) {
+		return dentry.Sighting{}
 	}
-	name, known := fs.renamedTo(r, now.name)
-	if known && name.Last != source.name.Name {
-		source = sighting{}
+	name, known := fs.renamedTo(r, now.Name)
+	if known && name.Last != source.Name.Name {
+		source = dentry.Sighting{}
 	}
 	switch {
 	case known:
 		return source
-	case source.inode == now.inode && loan.since.Before(source.when):
+	case source.Inode == now.Inode && loan.Since.Before(source.When):
 		return source // if this is a source after all, its call began before the name was given, and may be told that it is missing
 	}
-	return sighting{}
+	return dentry.Sighting{}
 }
 
 // renamedTo returns the name that the caller is renaming to the one that it looks up, or the zero Name.
@@ -51,7 +52,7 @@ func (fs *filesystem) renamedTo(r *request, found schema.Link) (source proc.Name
 	}
 	dir := fs.parentOf(r, source)
 	if dir == found.Dir {
-		return proc.Name{}, fs.trails.of(r.thread()).source.name != found // or else the directory has two nodes
+		return proc.Name{}, fs.trails.Of(r.thread()).Source.Name != found // or else the directory has two nodes
 	}
 	return source, dir != 0
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -25,30 +26,30 @@ const (
 )
 
 // disguise says how to answer a look-up that has found something.
-func (fs *filesystem) disguise(r *request, source, now sighting, found *api.Attr) disguise {
+func (fs *filesystem) disguise(r *request, source, now dentry.Sighting, found *api.Attr) disguise {
 	switch {
-	case source.inode == 0:
+	case source.Inode == 0:
 		return undisguised
-	case source.name == now.name && found.IsDir():
+	case source.Name == now.Name && found.IsDir():
 		return hidden // two aliases of one directory, and the kernel would take the second for replaced
-	case found.IsDir() && found.Inode != source.inode && found.Inode == fs.nodes.at(now.at).inode:
+	case found.IsDir() && found.Inode != source.Inode && found.Inode == fs.nodes.At(now.At).Inode:
 		return undisguised // it was there before the source was found, so what the kernel says of the two was true then
 	}
 	return fs.disguiseTarget(r, source, found)
 }
 
-func (fs *filesystem) disguiseTarget(r *request, source sighting, target *api.Attr) disguise {
+func (fs *filesystem) disguiseTarget(r *request, source dentry.Sighting, target *api.Attr) disguise {
 	call, _ := r.thread().AwaitBlocked()
 	flags, seen := call.Args[4], call.Number == unix.SYS_RENAMEAT2
-	same := source.inode == target.Inode
-	if seen && flags&unix.RENAME_NOREPLACE == 0 && !same && (source.kind == syscall.S_IFDIR) == target.IsDir() {
+	same := source.Inode == target.Inode
+	if seen && flags&unix.RENAME_NOREPLACE == 0 && !same && (source.Kind == syscall.S_IFDIR) == target.IsDir() {
 		return undisguised // the kernel will ask
 	}
-	still, err := fs.client.Walk(r.ctx, r.caller, source.name.Dir, source.name.Name)
+	still, err := fs.client.Walk(r.ctx, r.caller, source.Name.Dir, source.Name.Name)
 	switch {
 	case errors.Is(err, syscall.ENOENT):
 		return hidden // and if the kernel then refuses an exchange, that is true
-	case err == nil && still.Inode == source.inode && (!same || hasBothNames(&still.Attr, target)):
+	case err == nil && still.Inode == source.Inode && (!same || hasBothNames(&still.Attr, target)):
 		return undisguised
 	case seen && flags&unix.RENAME_EXCHANGE == 0:
 		return hidden
@@ -66,7 +67,7 @@ func hasBothNames(a, b *api.Attr) bool {
 // refusesTwin is for a request that counts on the kernel having one node for the file. If it
 // names a twin, the caller was not renaming after all, and ESTALE makes the kernel look again.
 func (fs *filesystem) refusesTwin(node uint64, by proc.Thread) bool {
-	if !isTwin(node) {
+	if !dentry.IsTwin(node) {
 		return false
 	}
 	fs.retries.spend(by)

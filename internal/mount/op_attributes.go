@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
@@ -23,7 +24,7 @@ const (
 )
 
 func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if in.NodeId == lobbyNode {
+	if in.NodeId == dentry.LobbyNode {
 		out.Attr = lobbyAttr()
 		return fuse.OK
 	}
@@ -46,7 +47,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		answer, err = fs.stat(&r, in.NodeId)
 		answer.Attr, err = fs.outlastCreate(&r, answer.Attr, err)
 		answer.Attr, err = fs.holds.outlast(r.inode, answer.Attr, err)
-		answer.Attr, err = fs.nodes.outlast(in.NodeId, answer.Attr, err)
+		answer.Attr, err = fs.nodes.Outlast(in.NodeId, answer.Attr, err)
 	}
 	if err == nil {
 		err = fs.settleMode(&r, in, &answer.Attr)
@@ -54,10 +55,10 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	if err == nil {
 		err = fs.checkSquashedAccess(&r, &answer.Attr)
 	}
-	if err == nil && isDir(in.NodeId) {
+	if err == nil && dentry.IsDir(in.NodeId) {
 		err = fs.keepInPlace(&r, in.NodeId, answer.Attr)
 	}
-	if err == nil && isDir(in.NodeId) {
+	if err == nil && dentry.IsDir(in.NodeId) {
 		fs.step(&r, &in.InHeader, &answer)
 		fs.lendDir(in.NodeId, &answer)
 	}
@@ -68,7 +69,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		out.Nlink, answer.AttrLasts = out.Nlink+1, 0
 	}
 	status := r.end(err)
-	if r.prompt() && !isTwin(in.NodeId) { // a recall would not reach a twin
+	if r.prompt() && !dentry.IsTwin(in.NodeId) { // a recall would not reach a twin
 		out.SetTimeout(fs.loans.make(answer.AttrLasts))
 	}
 	return status
@@ -76,7 +77,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 
 // stat returns attributes once the kernel has their size.
 func (fs *filesystem) stat(r *request, node uint64) (client.Answer, error) {
-	if isDir(node) {
+	if dentry.IsDir(node) {
 		return fs.statDir(r, node)
 	}
 	defer r.outsideWrites()
@@ -141,7 +142,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		v.locked()
 		return fuse.Status(errLockTaken)
 	}
-	fs.client.Between(fs.nodes.inode(in.NodeId), 0) // the kernel holds the inode's lock
+	fs.client.Between(fs.nodes.Inode(in.NodeId), 0) // the kernel holds the inode's lock
 	if fs.refusesTwin(in.NodeId, proc.Thread(in.Pid)) {
 		return stale
 	}
@@ -154,7 +155,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 	}
 	var attr api.Attr
 	var err error
-	if isDir(in.NodeId) {
+	if dentry.IsDir(in.NodeId) {
 		attr, err = fs.client.SetAttr(r.ctx, r.caller, request)
 	} else {
 		attr, err = fs.setFileAttr(&r, fs.files.get(in.Fh), request)

@@ -28,7 +28,7 @@ func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	if fs.refusesSecondNode(in.NodeId, proc.Thread(in.Pid)) {
 		return stale
 	}
-	fs.nodes.countOpens(in.NodeId, 1)
+	fs.nodes.CountOpens(in.NodeId, 1)
 	r := fs.begin(cancel, &in.InHeader)
 	dir, err := fs.client.OpenDir(r.ctx, r.caller, r.inode)
 	if err == nil {
@@ -38,7 +38,7 @@ func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 		dir.Omit = func(name string) bool { return fs.listings.cameAfter(inode, name, open.began) }
 		out.Fh = fs.dirs.add(open)
 	} else {
-		fs.nodes.countOpens(in.NodeId, -1)
+		fs.nodes.CountOpens(in.NodeId, -1)
 	}
 	return r.end(err)
 }
@@ -87,7 +87,7 @@ func (fs *filesystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.St
 
 func (fs *filesystem) ReleaseDir(in *fuse.ReleaseIn) {
 	if dir := fs.dirs.remove(in.Fh); dir != nil {
-		fs.nodes.countOpens(in.NodeId, -1)
+		fs.nodes.CountOpens(in.NodeId, -1)
 		dir.mu.Lock()
 		defer dir.mu.Unlock()
 		dir.Close()

@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
@@ -28,7 +29,7 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 }
 
 func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	at := place{in.NodeId, name}
+	at := dentry.Place{Parent: in.NodeId, Name: name}
 	if v := fs.visitors.of(in); v != nil {
 		return fs.lookUpVisited(v, at, out)
 	}
@@ -36,14 +37,14 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		r := fs.begin(cancel, in)
 		return r.end(fs.lookUpCarried(&r, c, at, out))
 	}
-	if at.parent == lobbyNode || at == (place{fuse.FUSE_ROOT_ID, lobbyName}) {
+	if at.Parent == dentry.LobbyNode || at == (dentry.Place{Parent: fuse.FUSE_ROOT_ID, Name: dentry.LobbyName}) {
 		return refuseLobby()
 	}
-	had := fs.nodes.at(at)
-	if fs.isEchoed(in) && strings.HasPrefix(name, lobbyName) {
+	had := fs.nodes.At(at)
+	if fs.isEchoed(in) && strings.HasPrefix(name, dentry.LobbyName) {
 		return fuse.Status(paddock.Errno(fs.lookUpHidden(at, out)))
 	}
-	if fs.isEchoed(in) && (fs.isParking(had) || fs.nodes.get(had.id).place.parent == lobbyNode) {
+	if fs.isEchoed(in) && (fs.isParking(had) || fs.nodes.Get(had.ID).Place.Parent == dentry.LobbyNode) {
 		return fuse.Status(errTryAgain) // an echo would bring it back from the lobby, unknown to nodes
 	}
 	if fs.isEchoed(in) {
@@ -53,14 +54,14 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	fs.gateway.noteLookup(&r)
 	answer, err := fs.find(&r, name)
 	if p := fs.pins.crossed(at, fs.pickedAfter(&r, at)); p != nil {
-		fs.trails.leave(r.thread())
+		fs.trails.Leave(r.thread())
 		return r.end(fs.spareCrossed(p, at, &answer.Attr, out))
 	}
-	if dir := fs.checksDeparted(&r, at, answer.Inode); dir.id != 0 {
-		fs.trails.leave(r.thread())
+	if dir := fs.checksDeparted(&r, at, answer.Inode); dir.ID != 0 {
+		fs.trails.Leave(r.thread())
 		return r.end(fs.spareDeparted(&r, at, dir, out))
 	}
-	now := sighting{at: at, name: schema.Link{Dir: r.inode, Name: name}, inode: answer.Inode, kind: answer.Mode & syscall.S_IFMT, target: answer.Target, when: r.ctx.began}
+	now := dentry.Sighting{At: at, Name: schema.Link{Dir: r.inode, Name: name}, Inode: answer.Inode, Kind: answer.Mode & syscall.S_IFMT, Target: answer.Target, When: r.ctx.began}
 	source, how := fs.renameSource(&r, now), undisguised
 	if err == nil {
 		how = fs.disguise(&r, source, now, &answer.Attr)
@@ -101,7 +102,7 @@ func (fs *filesystem) find(r *request, name string) (answer client.Answer, err e
 }
 
 // fillFound gives no timeouts to an answer that is bent for one thread, since the kernel would give it to others.
-func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twin bool, out *fuse.EntryOut) {
+func (fs *filesystem) fillFound(r *request, at dentry.Place, answer *client.Answer, twin bool, out *fuse.EntryOut) {
 	if !fs.tell(&answer.Attr) {
 		answer.AttrLasts = 0
 	}
@@ -114,7 +115,7 @@ func (fs *filesystem) fillFound(r *request, at place, answer *client.Answer, twi
 	case twin:
 		fs.holds.forget(out.NodeId, 1)
 		fs.acls.modes.forget(out.NodeId, 1)
-		out.NodeId = fs.nodes.twin(answer.Inode)
+		out.NodeId = fs.nodes.Twin(answer.Inode)
 	case fs.linked.needsSpare(r.thread(), &answer.Attr):
 		out.Nlink++
 	case r.prompt():
@@ -132,9 +133,9 @@ func (fs *filesystem) tell(attr *api.Attr) (isTrue bool) {
 }
 
 // fillEntry leaves the timeouts at zero, so the kernel asks again at each use.
-func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, at place) {
-	out.NodeId, out.Generation = fs.nodes.found(attr, at), fs.generation(attr.Inode)
-	if !attr.IsDir() && at != (place{}) {
+func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, at dentry.Place) {
+	out.NodeId, out.Generation = fs.nodes.Found(attr, at), fs.generation(attr.Inode)
+	if !attr.IsDir() && at != (dentry.Place{}) {
 		fs.submounts.covers.found(attr, at)
 	}
 	fs.holds.found(attr, r.ctx.began)
@@ -145,10 +146,10 @@ func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, 
 
 func (fs *filesystem) Forget(node, replies uint64) {
 	fs.holds.forget(node, replies)
-	inode := fs.nodes.inode(node)
-	fs.nodes.forget(node, replies)
-	if fs.nodes.inode(node) == 0 {
-		fs.dirLoans.forget(inode, node)
+	inode := fs.nodes.Inode(node)
+	fs.nodes.Forget(node, replies)
+	if fs.nodes.Inode(node) == 0 {
+		fs.dirLoans.Forget(inode, node)
 	}
 	if fs.acls.modes.forget(node, replies); fs.acls.modes.of(node).lookups == 0 {
 		fs.submounts.covers.forget(paddock.Inode(node))
@@ -176,7 +177,7 @@ func (fs *filesystem) make(cancel <-chan struct{}, in *fuse.InHeader, umask uint
 	}
 	attr, err := fs.client.Make(r.ctx, r.caller, node)
 	if err == nil {
-		fs.fillEntry(&r, out, &attr, place{in.NodeId, node.Name})
+		fs.fillEntry(&r, out, &attr, dentry.Place{Parent: in.NodeId, Name: node.Name})
 	}
 	return r.endChange(err)
 }
@@ -187,7 +188,7 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	second := !fs.retries.renew(r.thread())
-	source := fs.nodes.inode(in.Oldnodeid)
+	source := fs.nodes.Inode(in.Oldnodeid)
 	if err := fs.checkNFSLink(&r, source); err != nil {
 		return r.endChange(err)
 	}
@@ -200,7 +201,7 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 		err = syscall.ENOENT // as a local filesystem says of a source that lost its last name after it was looked up
 	}
 	if err == nil {
-		fs.fillEntry(&r, out, &attr, place{in.NodeId, name})
+		fs.fillEntry(&r, out, &attr, dentry.Place{Parent: in.NodeId, Name: name})
 	}
 	return r.endChange(err)
 }
@@ -209,17 +210,17 @@ func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name str
 	r := fs.begin(cancel, in)
 	err := fs.client.Unlink(r.ctx, r.caller, r.inode, name)
 	if err == nil {
-		fs.submounts.covers.put(hardLink{}, place{in.NodeId, name})
+		fs.submounts.covers.put(hardLink{}, dentry.Place{Parent: in.NodeId, Name: name})
 	}
 	return r.endChange(err)
 }
 
 func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
-	at := place{in.NodeId, name}
+	at := dentry.Place{Parent: in.NodeId, Name: name}
 	err := fs.empty(&r, at, func(believed paddock.Inode) error { return fs.client.Rmdir(r.ctx, r.caller, r.inode, name, believed) })
 	if err == nil {
-		fs.nodes.removed(at)
+		fs.nodes.Removed(at)
 	}
 	return r.endChange(err)
 }
@@ -230,8 +231,8 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 		return fuse.OK
 	}
 	r := fs.begin(cancel, &in.InHeader)
-	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: fs.nodes.inode(in.Newdir), ToName: to, Flags: in.Flags}
-	source, target := place{in.NodeId, from}, place{in.Newdir, to}
+	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: fs.nodes.Inode(in.Newdir), ToName: to, Flags: in.Flags}
+	source, target := dentry.Place{Parent: in.NodeId, Name: from}, dentry.Place{Parent: in.Newdir, Name: to}
 	moved, err := fs.publishRenamed(&r, &request)
 	if err == nil && in.Flags != 0 {
 		err = fs.rename(&r, source, target, request)
@@ -248,8 +249,8 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 func (fs *filesystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
 	r := fs.begin(cancel, in)
 	attr, err := fs.client.GetAttr(r.ctx, r.inode)
-	if seen := fs.trails.of(r.thread()).latest; errors.Is(err, syscall.ESTALE) && seen.inode == r.inode {
-		attr.Target, err = seen.target, nil // it was freed while the thread was held up, and a target never changes
+	if seen := fs.trails.Of(r.thread()).Latest; errors.Is(err, syscall.ESTALE) && seen.Inode == r.inode {
+		attr.Target, err = seen.Target, nil // it was freed while the thread was held up, and a target never changes
 	}
 	return []byte(attr.Target), r.end(err)
 }

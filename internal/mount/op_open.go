@@ -14,6 +14,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
@@ -79,7 +80,7 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 		handle, err = fs.createPastLink(&r, in, name, found)
 	}
 	if err == nil {
-		err = fs.created(&r, handle, in.Flags, place{in.NodeId, name}, out)
+		err = fs.created(&r, handle, in.Flags, dentry.Place{Parent: in.NodeId, Name: name}, out)
 	}
 	status := r.endChange(err)
 	if occupied, ok := errors.AsType[client.OccupiedError](err); ok && first {
@@ -88,7 +89,7 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	return status
 }
 
-func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, at place, out *fuse.CreateOut) error {
+func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, at dentry.Place, out *fuse.CreateOut) error {
 	// The kernel will take a new inode's size from this reply, as from a look-up's. Unless the file's record knows that, the open
 	// has a visitor set the size. It could get there only by name, which may need the lock of the root that this caller holds.
 	attr := handle.LastAttr()

@@ -110,5 +110,5 @@ func (fs *filesystem) permissions(r *request, in *fuse.InHeader) (api.Attr, erro
 	}
 	attr, err := fs.client.GetAttr(r.ctx, r.inode)
 	attr, err = fs.holds.outlast(r.inode, attr, err)
-	return fs.nodes.outlast(in.NodeId, attr, err)
+	return fs.nodes.Outlast(in.NodeId, attr, err)
 }

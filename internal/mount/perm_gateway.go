@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -139,11 +140,11 @@ func (fs *filesystem) fillListed(r *request, name string, out *fuse.EntryOut) er
 	case err != nil:
 		return syscall.ENOENT
 	case attr.IsDir():
-		out.NodeId = fs.nodes.standIn(&attr) // the kernel would move its own node back
+		out.NodeId = fs.nodes.StandIn(&attr) // the kernel would move its own node back
 		fs.acls.modes.note(out.NodeId, &attr, 1)
 		fillAttr(&out.Attr, &attr)
 	default:
-		fs.fillFound(r, place{}, &client.Answer{Attr: attr}, false, out)
+		fs.fillFound(r, dentry.Place{}, &client.Answer{Attr: attr}, false, out)
 	}
 	return nil
 }

@@ -138,7 +138,7 @@ func (fs *filesystem) offerMode(r *request, node uint64) error {
 	v := &visit{ofRoot: node == uint64(paddock.Root), attr: func() (api.Attr, error) {
 		attr, err := fs.client.GetAttr(r.ctx, r.inode)
 		attr, err = fs.holds.outlast(r.inode, attr, err)
-		if attr, err = fs.nodes.outlast(node, attr, err); err != nil {
+		if attr, err = fs.nodes.Outlast(node, attr, err); err != nil {
 			return attr, err
 		}
 		fs.tell(&attr)

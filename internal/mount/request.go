@@ -31,11 +31,11 @@ func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) 
 	caller := proc.Thread(header.Pid)
 	fs.census.Load().Heard(caller)
 	if !fusedev.MayFollowStep(header) {
-		fs.trails.leave(caller)
+		fs.trails.Leave(caller)
 	}
 	return request{
 		ctx:    &signalWatch{caller: caller, interrupted: interrupted, began: time.Now()},
-		inode:  fs.nodes.inode(header.NodeId),
+		inode:  fs.nodes.Inode(header.NodeId),
 		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: caller.Groups, UserNamespace: caller.UserNamespace, Thread: header.Pid, Within: caller.Within},
 		fs:     fs,
 	}

@@ -5,14 +5,13 @@ import (
 	"errors"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -25,8 +24,8 @@ import (
 type route func(flags int) (fd int, err error)
 
 const (
-	// These are neither inode numbers nor aliases.
-	lobbyNode, probeNode = twinBit, twinBit + 1
+	// probeNode is neither an inode number nor an alias. See probes.go.
+	probeNode = dentry.LobbyNode + 1
 	// lobbyPatience is how long a new mount waits for the kernel to learn of the lobby.
 	lobbyPatience = time.Second
 	// fuseHandleType is FILEID_INO64_GEN: the halves of a node id, and a generation.
@@ -94,13 +93,13 @@ func (fs *filesystem) visitNode(caller proc.Thread, node uint64, v *visit, use f
 	err = fs.attempt(asideLooks, func() error {
 		var fd int
 		var err error
-		if isDir(node) {
+		if dentry.IsDir(node) {
 			fd, err = fs.openInPlace(caller, node)
 		}
 		self := uint32(unix.Gettid())
 		fs.visitors.visits.Store(self, v)
 		defer fs.visitors.visits.Delete(self)
-		if !isDir(node) {
+		if !dentry.IsDir(node) {
 			fd, err = fs.byName(unix.O_PATH | unix.O_NOFOLLOW)
 		}
 		if err != nil {
@@ -120,13 +119,13 @@ var errNoHandle = errors.New("the mount cannot open it by its handle")
 // openInPlace opens a directory by the names that the kernel has, since a name in the lobby would move it there.
 // If the mount is covered, or those names have changed, the caller's working directory may be the one.
 func (fs *filesystem) openInPlace(caller proc.Thread, node uint64) (fd int, err error) {
-	path, _ := fs.nodes.path(node)
+	path, _ := fs.nodes.Path(node)
 	err = fs.echoing(func() error {
 		for _, way := range []string{fs.wayTo(path), caller.WorkingDir()} {
 			if fd, err = unix.Open(way, unix.O_PATH|unix.O_CLOEXEC, 0); err != nil {
 				continue
 			}
-			if held := heldAttr(fd); unix.Mkdev(held.Dev_major, held.Dev_minor) == fs.number && held.Ino == uint64(fs.nodes.inode(node)) {
+			if held := heldAttr(fd); unix.Mkdev(held.Dev_major, held.Dev_minor) == fs.number && held.Ino == uint64(fs.nodes.Inode(node)) {
 				return nil
 			}
 			unix.Close(fd)
@@ -146,12 +145,11 @@ func (fs *filesystem) wayTo(path string) string {
 	return filepath.Join(fs.mountpoint, path)
 }
 
-// lobbyName is too long to be any file's.
-var lobbyName = strings.Repeat("_", namespace.MaxNameBytes+1)
+func (fs *filesystem) lobby() string { return fs.wayTo(dentry.LobbyName) }
 
-func (fs *filesystem) lobby() string { return fs.wayTo(lobbyName) }
-
-func lobbyAttr() fuse.Attr { return fuse.Attr{Ino: lobbyNode, Mode: unix.S_IFDIR | 0o111, Nlink: 1} }
+func lobbyAttr() fuse.Attr {
+	return fuse.Attr{Ino: dentry.LobbyNode, Mode: unix.S_IFDIR | 0o111, Nlink: 1}
+}
 
 // findLobby has the kernel learn the lobby's name, before any program can hold the root's lock.
 func (fs *filesystem) findLobby() {

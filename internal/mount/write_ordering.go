@@ -10,6 +10,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 )
 
 // A new name must not overtake the bytes that were written before it. Otherwise a file that is renamed
@@ -52,10 +53,10 @@ func (fs *filesystem) publishMoved(r *request, inode paddock.Inode, isDir bool) 
 
 // lookedUp returns what has the name. The kernel has just asked that for the same thread, so it seldom takes a call.
 func (fs *filesystem) lookedUp(r *request, name schema.Link) (_ paddock.Inode, isDir bool, _ error) {
-	trail := fs.trails.of(r.thread())
-	for _, seen := range []sighting{trail.latest, trail.source} {
-		if seen.name == name && seen.inode != 0 {
-			return seen.inode, seen.kind == syscall.S_IFDIR, nil
+	trail := fs.trails.Of(r.thread())
+	for _, seen := range []dentry.Sighting{trail.Latest, trail.Source} {
+		if seen.Name == name && seen.Inode != 0 {
+			return seen.Inode, seen.Kind == syscall.S_IFDIR, nil
 		}
 	}
 	found, err := fs.client.Walk(r.ctx, r.caller, name.Dir, name.Name)

@@ -1,4 +1,4 @@
-package mount
+package dentry
 
 import (
 	"testing"
@@ -14,11 +14,11 @@ func TestWhenADirectoryIsLentAndWhenTheKernelIsToldToForgetIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const dir, node, otherNode = 7, 70, 71
 		notices, kernelHasIt := 0, true
-		ls := &dirLoans{notify: func(uint64) bool { notices++; return kernelHasIt }}
+		ls := &DirLoans{Notify: func(uint64) bool { notices++; return kernelHasIt }}
 		answer := &client.Answer{Attr: api.Attr{Inode: dir}, AttrLasts: time.Second}
-		lends := func(node uint64) bool { return ls.lend(node, answer, ls.recalls.Load()) > 0 }
-		want := func(node uint64) { ls.update(dir, node, func(*dirLoan) {}) }
-		recalled := func() bool { _, heeded := ls.recall(dir); return heeded }
+		lends := func(node uint64) bool { return ls.Lend(node, answer, ls.Recalls.Load()) > 0 }
+		want := func(node uint64) { ls.Update(dir, node, func(*DirLoan) {}) }
+		recalled := func() bool { _, heeded := ls.Recall(dir); return heeded }
 		expect := func(what string, holds bool) {
 			t.Helper()
 			if !holds {
@@ -28,9 +28,9 @@ func TestWhenADirectoryIsLentAndWhenTheKernelIsToldToForgetIt(t *testing.T) {
 
 		expect("an unknown node is not lent", !lends(node))
 		want(node)
-		before := ls.recalls.Load()
+		before := ls.Recalls.Load()
 		expect("a recall of no loan sends no notice", recalled() && notices == 0)
-		expect("what was read before a recall is not lent", ls.lend(node, answer, before) == 0)
+		expect("what was read before a recall is not lent", ls.Lend(node, answer, before) == 0)
 		expect("what was read after it is", lends(node))
 		want(otherNode)
 		expect("only one node is lent", !lends(otherNode))
@@ -41,7 +41,7 @@ func TestWhenADirectoryIsLentAndWhenTheKernelIsToldToForgetIt(t *testing.T) {
 		expect("it is then sent again", recalled() && notices == 2)
 		expect("but no third time", recalled() && notices == 2)
 
-		expect("withholding ends a loan", lends(node) && ls.withhold(dir, node) && notices == 3 && !lends(node))
+		expect("withholding ends a loan", lends(node) && ls.Withhold(dir, node) && notices == 3 && !lends(node))
 		time.Sleep(withheldFor)
 		expect("it is lent again later", lends(node))
 		time.Sleep(answer.AttrLasts + cache.Slack)

@@ -1,0 +1,168 @@
+package dentry
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/client/cache"
+)
+
+// withheldFor is how long a directory is not lent after somebody has needed to hear every step into it.
+const withheldFor = 10 * time.Second
+
+// unsureFor is how long a subdirectory whose entry is not granted has its parent asked about.
+const unsureFor = 2 * time.Second
+
+// maxUnsure bounds the names of those that one directory remembers.
+const maxUnsure = 256
+
+// DirLoans knows which directories' attributes the kernel may be using without a request.
+//
+// The kernel asks for those at each step along a path, to check permissions, unless they are lent. They are while the directory lies still.
+// A loan ends by itself before its grant does, and at once by a notice that needs no lock. See name_steps.go for what the mount then does not hear.
+type DirLoans struct {
+	// Notify makes the kernel forget a node's attributes, and void those on their way. It reports false if the node is not known there.
+	Notify func(node uint64) bool
+	// Recalls counts them. Attributes are not lent if one has come since they were read.
+	Recalls atomic.Uint64
+
+	mu    sync.Mutex
+	byDir map[paddock.Inode]*DirLoan
+}
+
+// A DirLoan is for only one of its directory's nodes.
+type DirLoan struct {
+	node          uint64
+	withheldUntil time.Time
+	// BusyUntil is the soonest that it can have come to lie still.
+	BusyUntil time.Time
+	// unsure has since when the entry of each subdirectory has not been granted.
+	unsure map[string]time.Time
+	// Attr was first lent at since. It is sure to be right until until, and the kernel has stopped using it by endsBy.
+	Attr                 api.Attr
+	Since, Until, EndsBy time.Time
+}
+
+// Of returns the zero dirLoan if the node has none.
+func (ls *DirLoans) Of(dir paddock.Inode, node uint64) DirLoan {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if l := ls.byDir[dir]; l != nil && l.node == node {
+		return *l
+	}
+	return DirLoan{}
+}
+
+// Update does nothing, and reports false, while another node of the directory is lent or withheld.
+func (ls *DirLoans) Update(dir paddock.Inode, node uint64, change func(*DirLoan)) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if ls.byDir == nil {
+		ls.byDir = map[paddock.Inode]*DirLoan{}
+	}
+	if l := ls.byDir[dir]; l == nil || l.node != node && l.isIdle() {
+		ls.byDir[dir] = &DirLoan{node: node}
+	}
+	l := ls.byDir[dir]
+	if l.node == node {
+		change(l)
+	}
+	return l.node == node
+}
+
+func (l *DirLoan) isIdle() bool {
+	return time.Since(l.EndsBy) > withheldFor && time.Now().After(l.withheldUntil)
+}
+
+// Lend returns the timeout for a directory's attributes, which were read after so many recalls.
+func (ls *DirLoans) Lend(node uint64, answer *client.Answer, recalls uint64) time.Duration {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	l, now, lasts := ls.byDir[answer.Inode], time.Now(), answer.AttrLasts
+	if l == nil || l.node != node || now.Before(l.withheldUntil) || lasts == 0 || ls.Recalls.Load() != recalls {
+		return 0
+	}
+	if l.Attr != answer.Attr || l.Until.IsZero() {
+		l.Attr, l.Since = answer.Attr, now
+	}
+	if until := now.Add(lasts); until.After(l.Until) {
+		l.Until, l.EndsBy = until, until.Add(cache.Slack)
+	}
+	return lasts
+}
+
+// Recall reports whether the inode is a directory that has a dirLoan, and if so whether the kernel has surely stopped using its attributes.
+func (ls *DirLoans) Recall(inode paddock.Inode) (known, heeded bool) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.Recalls.Add(1)
+	l := ls.byDir[inode]
+	return l != nil, l != nil && ls.end(l)
+}
+
+// Withhold ends the node's loan, and makes no other for a while. It reports whether there was one.
+func (ls *DirLoans) Withhold(dir paddock.Inode, node uint64) (wasLent bool) {
+	ls.Update(dir, node, func(l *DirLoan) {
+		wasLent, l.withheldUntil = time.Now().Before(l.EndsBy), time.Now().Add(withheldFor)
+		ls.end(l)
+	})
+	return wasLent
+}
+
+// end sends no needless notice, since a call whose reply that voids is checked by the mode from before.
+func (ls *DirLoans) end(l *DirLoan) (heeded bool) {
+	if !time.Now().Before(l.EndsBy) {
+		l.Until = time.Time{}
+		return true
+	}
+	if heeded = ls.Notify(l.node); heeded {
+		l.Until, l.EndsBy = time.Time{}, time.Now()
+	}
+	return heeded
+}
+
+// Forget is for a node that the kernel no longer has.
+func (ls *DirLoans) Forget(dir paddock.Inode, node uint64) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if l := ls.byDir[dir]; l != nil && l.node == node {
+		delete(ls.byDir, dir)
+	}
+}
+
+// NeedsNoTimes reports whether the directory is still busy, and the mount would hear if a subdirectory left it.
+func (ls *DirLoans) NeedsNoTimes(dir paddock.Inode, node uint64) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	l, now := ls.byDir[dir], time.Now()
+	if l == nil || l.node != node || now.After(l.BusyUntil) {
+		return false
+	}
+	for name, since := range l.unsure {
+		if now.Sub(since) < unsureFor {
+			return false
+		}
+		delete(l.unsure, name)
+	}
+	return true
+}
+
+// NoteChild says whether the mount will hear if a subdirectory leaves its name.
+func (ls *DirLoans) NoteChild(dir paddock.Inode, at Place, granted bool) {
+	ls.Update(dir, at.Parent, func(l *DirLoan) {
+		if delete(l.unsure, at.Name); granted {
+			return
+		}
+		if l.unsure == nil {
+			l.unsure = map[string]time.Time{}
+		}
+		if len(l.unsure) >= maxUnsure {
+			l.unsure = map[string]time.Time{"": time.Now()} // which stands for them all
+		}
+		l.unsure[at.Name] = time.Now()
+	})
+}

@@ -1,0 +1,621 @@
+package dentry
+
+import (
+	"cmp"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+// No inode number has any of these bits.
+const (
+	aliasBit = 1 << 62
+	twinBit  = 1 << 61
+	// A directory's aliases differ in their variant. If all of those are taken, it gets a serial number, which no handle outlasts.
+	variantBits  = 7 << variantShift
+	variantShift = 58
+	serialBit    = 1 << 63
+)
+
+const (
+	// watchedPlaces is more bearers than are parked during one look-up.
+	watchedPlaces = 1024
+	maxSearches   = 4
+)
+
+// Nodes numbers what the kernel holds. A file's node id is its inode number.
+//
+// A directory goes by an alias. The kernel allows one node only one place in its tree, and cannot
+// always follow a move by another mount (see moves). The directory then gets a second alias,
+// and the first still works for whoever has it open or works in it.
+type Nodes struct {
+	mu   sync.RWMutex
+	last uint64
+	// rootCtime is to the root what steppedCtime is to an alias.
+	rootCtime int64
+	aliases   map[uint64]*Alias
+	// placed has the latest alias at each place. It is always safe to leave one out.
+	placed map[Place]*Alias
+	// lastAt has every alias that is not dead, under the place where it was last put.
+	lastAt map[Place][]*Alias
+	// latest has the alias that each directory was last found as.
+	latest map[paddock.Inode]*Alias
+	// open has an alias of each directory that is open.
+	open map[paddock.Inode]*Alias
+	// behind has the alias that a look-up could not move, whose caller keeps no hold on the one that it got instead.
+	behind map[paddock.Inode]*Alias
+	// Left has when a bearer was last parked from each place.
+	Left *lru.Cache[Place, time.Time]
+	// offered has the roaming alias that was last given at each place. The kernel may take replies in another order, or fail to move it.
+	offered *lru.Cache[Place, offer]
+}
+
+type offer struct {
+	node uint64
+	when time.Time
+	// missed is when the mount table first showed that it is not there.
+	missed time.Time
+}
+
+// A Place is a name in one of the kernel's nodes.
+type Place struct {
+	Parent uint64
+	Name   string
+}
+
+type Alias struct {
+	ID    uint64
+	Inode paddock.Inode
+	Place Place
+	// held counts the replies that named it, less those that the kernel has forgotten.
+	held uint64
+	// Attr is what the latest look-up or stat found.
+	Attr api.Attr
+	// Vacated says that a look-up has since found it gone from its place, so the kernel has dropped the name.
+	Vacated bool
+	// Roams says that it has been parked, and so stands for its directory in every place while it is a bearer.
+	Roams bool
+	// Branched says that a directory has been found in it.
+	Branched bool
+	// SteppedCtime is the ctime that the last step into it found.
+	SteppedCtime int64
+	// Pinned says that this mount is renaming it as a bearer.
+	Pinned bool
+	// Aside is where it was last set aside, and isAside says that it has not been found since. See moves.
+	Aside   Place
+	IsAside bool
+	// Landed says that the kernel did move it there. If not, it may be anywhere.
+	Landed bool
+	// Arrived is when it was last found after that, or after it was vacated.
+	Arrived time.Time
+	// Former is the place that it had before, and expected is when a bearer last set out for it. See name_arrivals.go.
+	Former   Place
+	expected time.Time
+	// Dead says that the kernel has marked it as removed.
+	Dead bool
+	// Opens counts its open handles, and renames its moves through this mount.
+	Opens, Renames int
+	// Steps counts the times that it has been put in another place, or set aside.
+	Steps int
+}
+
+func (a Alias) IsAsideIn(parent uint64) bool {
+	return a.IsAside && a.Landed && a.Aside.Parent == parent
+}
+
+// IsLoose reports whether it was found by a handle, and has yet to be found by name.
+func (a Alias) IsLoose() bool { return a.Place == Place{} }
+
+func NewNodes() *Nodes {
+	left, _ := lru.New[Place, time.Time](watchedPlaces) // fails only for a size below 1
+	offered, _ := lru.New[Place, offer](watchedPlaces)
+	// Serial numbers start anywhere, so that a handle from an earlier mount finds no other file.
+	return &Nodes{last: rand.Uint64N(1 << variantShift), aliases: map[uint64]*Alias{}, placed: map[Place]*Alias{}, lastAt: map[Place][]*Alias{},
+		latest: map[paddock.Inode]*Alias{}, open: map[paddock.Inode]*Alias{}, behind: map[paddock.Inode]*Alias{}, Left: left, offered: offered}
+}
+
+func isAlias(node uint64) bool { return node&aliasBit != 0 }
+func IsTwin(node uint64) bool  { return node&twinBit != 0 }
+
+func IsDir(node uint64) bool { return node == uint64(paddock.Root) || isAlias(node) && !IsTwin(node) }
+
+// InodeIn returns the inode that a node id names by itself, or 0.
+func InodeIn(node uint64) paddock.Inode {
+	if node&(twinBit|serialBit) != 0 || !isAlias(node) && node&variantBits != 0 {
+		return 0
+	}
+	return paddock.Inode(node &^ (aliasBit | variantBits))
+}
+
+func (n *Nodes) Inode(node uint64) paddock.Inode {
+	if !isAlias(node) {
+		return paddock.Inode(node)
+	}
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if a := n.aliases[node]; a != nil {
+		return a.Inode
+	}
+	return 0
+}
+
+// Found returns the node id for a reply that puts the inode at the place.
+func (n *Nodes) Found(attr *api.Attr, at Place) uint64 {
+	if !attr.IsDir() {
+		return uint64(attr.Inode)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	a := n.placed[at]
+	if latest := n.latest[attr.Inode]; latest != nil && latest.Roams && !latest.Pinned {
+		a = latest
+		n.offered.Add(at, offer{node: a.ID, when: time.Now()})
+	} else if latest != nil && (latest.IsAsideIn(at.Parent) || latest.IsLoose()) {
+		a = latest
+	} else if a == nil || a.Inode != attr.Inode {
+		a = n.add(attr.Inode, aliasBit)
+	}
+	return n.give(a, attr, at)
+}
+
+// FoundAnew is found for a directory that must not get a node which the kernel has.
+func (n *Nodes) FoundAnew(attr *api.Attr, at Place) uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.give(n.add(attr.Inode, aliasBit), attr, at)
+}
+
+// FoundByHandle is found for a reply that gives the directory no place. If node is 0, any of its aliases will do.
+func (n *Nodes) FoundByHandle(node uint64, attr *api.Attr) uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	a, latest := n.aliases[node], n.latest[attr.Inode]
+	if node == 0 {
+		a, node = latest, n.freeID(attr.Inode, aliasBit)
+	}
+	if a == nil {
+		a = &Alias{ID: node, Inode: attr.Inode, Vacated: true}
+		n.aliases[node], n.latest[attr.Inode] = a, cmp.Or(latest, a)
+	}
+	a.Attr = *attr
+	a.held++
+	return a.ID
+}
+
+func (n *Nodes) give(a *Alias, attr *api.Attr, at Place) uint64 {
+	n.put(a, at)
+	n.latest[attr.Inode], a.Attr = a, *attr
+	a.held++
+	return a.ID
+}
+
+// Get returns a copy of the alias, or the zero alias. So do at and elsewhere.
+func (n *Nodes) Get(node uint64) Alias {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if a := n.aliases[node]; a != nil {
+		return *a
+	}
+	return Alias{}
+}
+
+// At returns the directory that the kernel has at the place.
+func (n *Nodes) At(at Place) Alias {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if a := n.placed[at]; a != nil && !a.Vacated {
+		return *a
+	}
+	return Alias{}
+}
+
+// Elsewhere returns the directory, if the kernel has it under another name that is neither pinned nor in the lobby.
+func (n *Nodes) Elsewhere(dir paddock.Inode, than Place) Alias {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if a := n.latest[dir]; a != nil && a.Place != than && a.Place.Parent != LobbyNode && !a.Vacated && !a.Pinned {
+		return *a
+	}
+	return Alias{}
+}
+
+func (n *Nodes) LatestOf(dir paddock.Inode) Alias {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	if a := n.latest[dir]; a != nil {
+		return *a
+	}
+	return Alias{}
+}
+
+// ToBring returns the alias, if any, that must be moved for the directory to keep its node at the place. One that is open comes first.
+func (n *Nodes) ToBring(dir paddock.Inode, to Place) Alias {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	latest, there := n.latest[dir], n.placed[to]
+	a := cmp.Or(n.open[dir], n.behind[dir], latest)
+	if a == nil || a == there || a.IsLoose() || a.Roams || a.Pinned || latest != nil && (latest.Roams || latest.Pinned) {
+		return Alias{}
+	}
+	if there != nil && there.Inode == dir && (there.Opens > 0 || a.Opens == 0 && (a != n.behind[dir] || there.Branched)) {
+		return Alias{}
+	}
+	return *a
+}
+
+// LeaveBehind says whether the next look-up is to try again to bring an alias.
+func (n *Nodes) LeaveBehind(dir Alias, again bool) {
+	n.Update(dir.ID, func(a *Alias) {
+		if delete(n.behind, a.Inode); again && !a.Dead {
+			n.behind[a.Inode] = a
+		}
+	})
+}
+
+// WasRenamed reports whether this mount has since renamed a directory that is no bearer.
+func (n *Nodes) WasRenamed(dir Alias) bool {
+	now := n.Get(dir.ID)
+	return now.Renames > dir.Renames && !now.Roams && !now.Pinned && now.Place != dir.Place
+}
+
+// IsSecond reports whether the directory is open, but not by this alias.
+func (n *Nodes) IsSecond(node uint64) bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	a := n.aliases[node]
+	return a != nil && a.Opens == 0 && n.open[a.Inode] != nil
+}
+
+func (n *Nodes) CountOpens(node uint64, more int) {
+	n.Update(node, func(a *Alias) {
+		if a.Opens += more; a.Opens == 0 && n.open[a.Inode] == a {
+			delete(n.open, a.Inode)
+		} else if more > 0 && n.open[a.Inode] == nil && !a.Dead {
+			n.open[a.Inode] = a
+		}
+	})
+}
+
+// Disown ends the tries to bring back an open alias.
+func (n *Nodes) Disown(dir Alias) {
+	n.Update(dir.ID, func(a *Alias) { delete(n.open, a.Inode) })
+}
+
+// Children returns the directories that the kernel has in one. It looks at every alias.
+func (n *Nodes) Children(parent uint64) (children []Alias) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	for at, a := range n.placed {
+		if at.Parent == parent && !a.Vacated {
+			children = append(children, *a)
+		}
+	}
+	return children
+}
+
+// MayHaveLostChild reports whether a directory has changed since this was last asked, and the kernel may have directories in it.
+func (n *Nodes) MayHaveLostChild(node uint64, ctime int64) (may bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if a := n.aliases[node]; a != nil {
+		may, a.SteppedCtime = a.Branched && a.SteppedCtime != ctime, ctime
+	} else if node == uint64(paddock.Root) {
+		may, n.rootCtime = len(n.aliases) > 0 && n.rootCtime != ctime, ctime
+	}
+	return may
+}
+
+// Path returns where the kernel has a directory, from the root.
+func (n *Nodes) Path(node uint64) (path string, known bool) {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	for range len(n.aliases) + 1 {
+		switch a := n.aliases[node]; {
+		case node == uint64(paddock.Root):
+			return path, true
+		case node == LobbyNode:
+			return "/" + LobbyName + path, true
+		case a == nil:
+			return "", false
+		default:
+			path, node = "/"+a.Place.Name+path, a.Place.Parent
+		}
+	}
+	return "", false
+}
+
+// Update reports false if the kernel has forgotten the node.
+func (n *Nodes) Update(node uint64, change func(*Alias)) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	a := n.aliases[node]
+	if a != nil {
+		change(a)
+	}
+	return a != nil
+}
+
+// Hold counts one more reply that names the node.
+func (n *Nodes) Hold(node uint64) bool { return n.Update(node, func(a *Alias) { a.held++ }) }
+
+// Outlast passes on the outcome of a stat, unless that found a directory freed. It may still be open, or be worked in.
+func (n *Nodes) Outlast(node uint64, attr api.Attr, err error) (api.Attr, error) {
+	if !IsDir(node) {
+		return attr, err
+	}
+	n.Update(node, func(a *Alias) {
+		if err == nil {
+			serial := a.Attr.Serial // as of its place
+			a.Attr = attr
+			a.Attr.Serial = serial
+		} else if errors.Is(err, syscall.ESTALE) {
+			attr, err = a.Attr, nil
+			attr.Links = 0
+		}
+	})
+	return attr, err
+}
+
+func (n *Nodes) Vacate(at Place, node uint64) {
+	n.Update(node, func(a *Alias) {
+		if a.Place == at {
+			a.Vacated, a.Roams = true, false
+		}
+	})
+}
+
+// StopRoaming is for a directory that was found to be no bearer, unless it has moved since.
+func (n *Nodes) StopRoaming(dir Alias) {
+	n.Update(dir.ID, func(a *Alias) { a.Roams = a.Roams && a.Place != dir.Place })
+}
+
+func (n *Nodes) Parked(node uint64, spot Place) {
+	n.Update(node, func(a *Alias) {
+		n.Left.Add(a.Place, time.Now())
+		n.put(a, spot)
+		n.latest[a.Inode], a.Roams = a, true
+	})
+}
+
+// SetAside reports false if the directory has been found elsewhere meanwhile. A bearer still counts as parked.
+func (n *Nodes) SetAside(dir Alias, spot Place) (stayed bool) {
+	n.Update(dir.ID, func(a *Alias) {
+		if stayed = a.Place == dir.Place && a.Arrived.Equal(dir.Arrived) && !a.Dead; !stayed {
+			return
+		}
+		a.Aside, a.IsAside, a.Landed, n.latest[a.Inode] = spot, true, false, a
+		a.Steps++
+		if a.Vacated = !a.Roams; a.Vacated && n.placed[a.Place] == a {
+			delete(n.placed, a.Place)
+		}
+	})
+	return stayed
+}
+
+// Land notes that the kernel has a node where it was set aside.
+func (n *Nodes) Land(node uint64, spot Place) {
+	n.Update(node, func(a *Alias) { a.Landed = a.Aside == spot })
+}
+
+// Stray returns the roaming alias that the kernel may have at a place, though it has been given another since.
+func (n *Nodes) Stray(at Place) Alias {
+	if last, ok := n.offered.Peek(at); ok && time.Since(last.when) < ParkingPatience {
+		return n.Get(last.node)
+	}
+	return Alias{}
+}
+
+// Miss notes that the mount table does not show the stray at a place, and returns since when.
+func (n *Nodes) Miss(at Place) time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	last, _ := n.offered.Peek(at)
+	if last.missed.IsZero() {
+		last.missed = time.Now()
+		n.offered.Add(at, last)
+	}
+	return last.missed
+}
+
+// places returns each place where the kernel may have a directory: it may also be on its way to or from the lobby, or be a stray.
+func (n *Nodes) places(dir Alias) []Place {
+	now := n.Get(dir.ID)
+	places := []Place{now.Place, SpotOf(dir.ID), now.Aside}
+	if dir.Roams {
+		for _, at := range n.offered.Keys() {
+			if n.Stray(at).ID == dir.ID {
+				places = append(places, at)
+			}
+		}
+	}
+	return places
+}
+
+// Search reports whether the test holds for the places where the kernel may have the directories.
+// It takes a while, so it is made again if one has moved meanwhile. One that never rests passes if it roams.
+func (n *Nodes) Search(dirs []Alias, test func(...Place) bool) (found bool) {
+	for range maxSearches {
+		var before []Alias
+		var places []Place
+		for _, dir := range dirs {
+			if dir.ID != 0 {
+				before, places = append(before, n.Get(dir.ID)), append(places, n.places(dir)...)
+			}
+		}
+		if test(places...) {
+			return true
+		}
+		if !slices.ContainsFunc(before, func(dir Alias) bool { return n.Get(dir.ID).Steps > dir.Steps }) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(dirs, func(dir Alias) bool { return n.Get(dir.ID).Roams })
+}
+
+// LeftSince reports whether a bearer has been parked from the place since then.
+func (n *Nodes) LeftSince(at Place, then time.Time) bool {
+	when, left := n.Left.Peek(at)
+	return left && then.Before(when)
+}
+
+func (n *Nodes) SetPinned(pinned bool, nodes ...uint64) {
+	for _, node := range nodes {
+		n.Update(node, func(a *Alias) { a.Pinned = pinned })
+	}
+}
+
+// Twin returns an alias for a file, for one reply only. See name_twins.go.
+func (n *Nodes) Twin(inode paddock.Inode) uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	a := n.add(inode, aliasBit|twinBit)
+	a.held = 1
+	return a.ID
+}
+
+// StandIn is twin for a directory. The alias has no place, and no look-up finds it again.
+func (n *Nodes) StandIn(attr *api.Attr) uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	a := n.add(attr.Inode, aliasBit|serialBit)
+	a.held, a.Attr, a.Vacated = 1, *attr, true
+	return a.ID
+}
+
+// Renamed follows a rename through this mount, in which the kernel moves its nodes itself.
+// wasFree says that the kernel is known to have found nothing at the target.
+func (n *Nodes) Renamed(from, to Place, flags uint32, wasFree bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if flags&unix.RENAME_EXCHANGE == 0 && from != to {
+		n.bury(to, wasFree)
+	}
+	putSource, putTarget := n.lift(from), n.lift(to)
+	putSource(to)
+	if flags&unix.RENAME_EXCHANGE != 0 {
+		putTarget(from)
+	}
+}
+
+// Removed follows an rmdir through this mount, after which the kernel's node is dead whichever directory was removed.
+func (n *Nodes) Removed(at Place) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.bury(at, false)
+}
+
+// bury empties a place whose node the kernel has marked as dead, so that it is not given again.
+// The request does not say which node that is. Its look-up may have found one that we have since taken to be gone from there.
+func (n *Nodes) bury(at Place, wasFree bool) {
+	for _, a := range slices.Clone(n.lastAt[at]) {
+		if hasLeft := a.IsAside && a.Landed || wasFree && a.Vacated; !hasLeft {
+			a.Dead = true
+			n.unplace(a)
+			n.Unlist(a)
+		}
+	}
+	delete(n.placed, at)
+}
+
+// lift empties a place, and returns a function that puts what it held at another.
+func (n *Nodes) lift(from Place) (put func(to Place)) {
+	dir := n.placed[from]
+	delete(n.placed, from)
+	return func(to Place) {
+		if dir != nil {
+			dir.Renames++
+			n.put(dir, to)
+		}
+	}
+}
+
+func (n *Nodes) Forget(node, replies uint64) {
+	if !isAlias(node) {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	a := n.aliases[node]
+	if a.held -= replies; a.held > 0 {
+		return
+	}
+	delete(n.aliases, node)
+	n.unplace(a)
+	n.Unlist(a)
+}
+
+func (n *Nodes) unplace(a *Alias) {
+	if n.placed[a.Place] == a {
+		delete(n.placed, a.Place)
+	}
+	if n.lastAt[a.Place] = slices.DeleteFunc(n.lastAt[a.Place], func(other *Alias) bool { return other == a }); len(n.lastAt[a.Place]) == 0 {
+		delete(n.lastAt, a.Place)
+	}
+}
+
+// Unlist keeps an alias from being found by its inode.
+func (n *Nodes) Unlist(a *Alias) {
+	if n.latest[a.Inode] == a {
+		delete(n.latest, a.Inode)
+	}
+	if n.open[a.Inode] == a {
+		delete(n.open, a.Inode)
+	}
+	if n.behind[a.Inode] == a {
+		delete(n.behind, a.Inode)
+	}
+}
+
+func (n *Nodes) add(inode paddock.Inode, kind uint64) *Alias {
+	a := &Alias{ID: n.freeID(inode, kind), Inode: inode}
+	n.aliases[a.ID] = a
+	return a
+}
+
+func (n *Nodes) freeID(inode paddock.Inode, kind uint64) uint64 {
+	for variant := uint64(0); kind == aliasBit && variant <= variantBits; variant += 1 << variantShift {
+		if id := aliasBit | variant | uint64(inode); n.aliases[id] == nil {
+			return id
+		}
+	}
+	n.last++
+	return kind | serialBit | n.last
+}
+
+func (n *Nodes) put(a *Alias, at Place) {
+	n.unplace(a)
+	n.lastAt[at] = append(n.lastAt[at], a)
+	if a.Place != at {
+		a.Steps, a.Former = a.Steps+1, a.Place
+	}
+	if a.IsAside || a.Vacated {
+		a.Arrived = time.Now()
+	}
+	a.Place, a.Vacated, a.IsAside, n.placed[at] = at, false, false, a
+	if parent := n.aliases[at.Parent]; parent != nil {
+		parent.Branched = true
+	}
+}
+
+// Expect marks a directory and those above it, and returns them.
+func (n *Nodes) Expect(node uint64) (above []Alias) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for a := n.aliases[node]; a != nil && len(above) < len(n.aliases); a = n.aliases[a.Place.Parent] {
+		a.expected = time.Now()
+		above = append(above, *a)
+	}
+	return above
+}
+
+// Expects reports whether a bearer may be on its way to somewhere beneath the directory.
+func (n *Nodes) Expects(dir Alias) bool { return time.Since(n.Get(dir.ID).expected) < StepLasts }

@@ -1,0 +1,103 @@
+package dentry
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+)
+
+// watchedRenamers is more threads than look anything up between the two look-ups of one rename.
+const watchedRenamers = 4096
+
+// StepLasts is how long a thread may be kept off its CPU between a step and its look-up.
+const StepLasts = 5 * time.Second
+
+// Trails has each thread's last look-ups, which show whether it is in a rename.
+//
+// Before each step along a path the kernel asks for the directory's attributes, to check a permission, unless those are lent (see name_steps.go).
+// Only a rename looks up two names with no such request between them: its source, and then its target.
+type Trails struct {
+	Threads *lru.Cache[proc.Thread, trail]
+}
+
+type trail struct {
+	// The kernel asks for a name twice running if it held another node there, so source outlasts that.
+	Source, Latest Sighting
+	// File is the latest that found a regular file.
+	File Sighting
+	// stepped says that a directory's attributes have been asked for since.
+	stepped bool
+	// SteppedAt is when they last were. The kernel picks the name that it is to check after that.
+	SteppedAt time.Time
+	// Within is that directory's node, until the thread's next request.
+	Within uint64
+}
+
+type Sighting struct {
+	At    Place
+	Name  schema.Link
+	Inode paddock.Inode // 0 if nothing was found
+	Kind  uint32        // the type in its mode
+	// Target is a symbolic link's.
+	Target string
+	When   time.Time
+}
+
+func NewTrails() Trails {
+	threads, _ := lru.New[proc.Thread, trail](watchedRenamers) // fails only for a size below 1
+	return Trails{threads}
+}
+
+func (t Trails) Of(by proc.Thread) trail {
+	seen, _ := t.Threads.Peek(by)
+	return seen
+}
+
+// Step notes a request for a directory's attributes.
+func (t Trails) Step(by proc.Thread, dir uint64) {
+	seen := t.Of(by)
+	seen.stepped, seen.SteppedAt, seen.Within = true, time.Now(), dir
+	t.Threads.Add(by, seen)
+}
+
+// Leave notes that a thread is not about to check a name.
+func (t Trails) Leave(by proc.Thread) {
+	if seen := t.Of(by); seen.Within != 0 {
+		seen.Within = 0
+		t.Threads.Add(by, seen)
+	}
+}
+
+// Walkers returns the threads that may be about to check a name in one of the directories, and when each took its step.
+func (t Trails) Walkers(dirs ...uint64) map[proc.Thread]time.Time {
+	walkers := map[proc.Thread]time.Time{}
+	for _, by := range t.Threads.Keys() {
+		if seen := t.Of(by); slices.Contains(dirs, seen.Within) && time.Since(seen.SteppedAt) < StepLasts {
+			walkers[by] = seen.SteppedAt
+		}
+	}
+	return walkers
+}
+
+// Follow notes a look-up. If that is of a rename's target, it returns what was found at the source.
+func (t Trails) Follow(by proc.Thread, now Sighting) (source Sighting) {
+	seen := t.Of(by)
+	switch {
+	case seen.stepped:
+	case seen.Latest.At == now.At:
+		source = seen.Source
+	default:
+		source = seen.Latest
+	}
+	if now.Kind == syscall.S_IFREG {
+		seen.File = now
+	}
+	t.Threads.Add(by, trail{Source: source, Latest: now, File: seen.File, SteppedAt: seen.SteppedAt})
+	return source
+}
