@@ -11,7 +11,7 @@ import (
 
 // renameSource notes a look-up. If that is of a rename's target, it returns what was found at the source, unless that cannot matter.
 //
-// Two look-ups with no step between them are a rename's (see trails). But a step into a lent directory is not heard. There /proc must say.
+// Two look-ups with no step between them are a rename's (see dentry.Trails). But a step into a lent directory is not heard. There /proc must say.
 func (fs *filesystem) renameSource(r *request, now dentry.Sighting) dentry.Sighting {
 	source := fs.trails.Follow(r.thread(), now)
 	loan := fs.dirLoans.Of(now.Name.Dir, now.At.Parent)

@@ -12,7 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
-// A step into a directory that is lent may make no request (see dirLoans). This file lends them, and makes up for the steps that are not heard.
+// A step into a directory that is lent may make no request (see dentry.DirLoans). This file lends them, and makes up for the steps that are not heard.
 
 // checkedDir is for a request for a directory's ACL.
 func (fs *filesystem) checkedDir(r *request, node uint64) {

@@ -23,7 +23,7 @@ const maxUnsure = 256
 // DirLoans knows which directories' attributes the kernel may be using without a request.
 //
 // The kernel asks for those at each step along a path, to check permissions, unless they are lent. They are while the directory lies still.
-// A loan ends by itself before its grant does, and at once by a notice that needs no lock. See name_steps.go for what the mount then does not hear.
+// A loan ends by itself before its grant does, and at once by a notice that needs no lock. See mount/name_steps.go for what the mount then does not hear.
 type DirLoans struct {
 	// Notify makes the kernel forget a node's attributes, and void those on their way. It reports false if the node is not known there.
 	Notify func(node uint64) bool

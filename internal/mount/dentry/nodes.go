@@ -97,7 +97,7 @@ type Alias struct {
 	Landed bool
 	// Arrived is when it was last found after that, or after it was vacated.
 	Arrived time.Time
-	// Former is the place that it had before, and expected is when a bearer last set out for it. See name_arrivals.go.
+	// Former is the place that it had before, and expected is when a bearer last set out for it. See mount/name_arrivals.go.
 	Former   Place
 	expected time.Time
 	// Dead says that the kernel has marked it as removed.
@@ -473,7 +473,7 @@ func (n *Nodes) SetPinned(pinned bool, nodes ...uint64) {
 	}
 }
 
-// Twin returns an alias for a file, for one reply only. See name_twins.go.
+// Twin returns an alias for a file, for one reply only. See mount/name_twins.go.
 func (n *Nodes) Twin(inode paddock.Inode) uint64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()

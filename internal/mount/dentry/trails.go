@@ -20,7 +20,7 @@ const StepLasts = 5 * time.Second
 
 // Trails has each thread's last look-ups, which show whether it is in a rename.
 //
-// Before each step along a path the kernel asks for the directory's attributes, to check a permission, unless those are lent (see name_steps.go).
+// Before each step along a path the kernel asks for the directory's attributes, to check a permission, unless those are lent (see mount/name_steps.go).
 // Only a rename looks up two names with no such request between them: its source, and then its target.
 type Trails struct {
 	Threads *lru.Cache[proc.Thread, trail]
