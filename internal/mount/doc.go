@@ -4,7 +4,7 @@
 // Each request is one method of filesystem, in op_names.go, op_dirs.go or another
 // file whose name begins with op_. It begins a request (request.go), calls the client, and ends with an errno.
 // write_ordering.go publishes a file before a rename or a link gives it a name.
-// mount.go serves them, and mountpoint.go clears what an earlier mount has left. needs.go refuses a mount that lacks root's powers.
+// mount.go serves them, and package mountpoint clears what an earlier mount has left. needs.go refuses a mount that lacks root's powers.
 // export.go finds files by their handles, and listings.go keeps new names out of listings that are under way.
 // fence_rejoin.go carries "paddock rejoin" to the mount's process, and fence_takers.go remembers who holds locks for the next mount. fence_heirs.go finds who shares them.
 //
@@ -30,7 +30,9 @@
 //
 // # The kernel decides things from the names that it holds
 //
-//	name_nodes.go       what it holds where; a directory goes by an alias, so that it can be given another
+// Package dentry records what it holds where, the last look-ups of each thread, and the directories whose attributes are lent.
+// A directory goes by an alias, so that it can be given another. These files act on those records:
+//
 //	name_moves.go       a directory keeps its node when another mount moves it, and no call fails for that
 //	name_guides.go      it is brought to its place before a process that works in it goes to ".."
 //	name_submounts.go   what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
@@ -38,14 +40,12 @@
 //	name_arrivals.go    the same, while it comes to a parent that has moved too
 //	name_pins.go        the same, while this mount renames the directory
 //	name_departures.go  the checks of its old name that come too late for that
-//	name_trails.go      each thread's last look-ups, which show a rename
 //	name_sources.go     which look-up is of a rename's target, where a trail cannot say
 //	perm_acls.go        it is let keep no ACL
 //	perm_modes.go       it has taken in a changed mode before it judges a call
 //	name_creates.go     a create that finds its name taken leaves the checks to it
-//	name_dirloans.go    the attributes of still directories are lent
 //	name_busy.go        a check of a busy directory's permissions needs no server
-//	name_steps.go       what stands in for the steps that are then not heard
+//	name_steps.go       lends the attributes of still directories, and stands in for the steps that are then not heard
 //	name_holds.go       the files that it holds without an open, which must outlast their names
 //	name_twins.go       a rename's target is hidden or given a second node, so that the kernel does not answer from two moments
 //	name_retries.go     the kernel tries a call only twice, so the second try must not end in ESTALE
@@ -69,8 +69,8 @@
 // # Rules for a new request
 //
 //   - The attributes of a file that may have bytes pass through tell, stat or change before they go into a reply.
-//   - A reply that puts an inode at a name is made by fillEntry, so that nodes hears of it.
-//   - A node id becomes an inode only through nodes.inode.
+//   - A reply that puts an inode at a name is made by fillEntry, so that dentry.Nodes hears of it.
+//   - A node id becomes an inode only through dentry.Nodes.Inode.
 //   - A request that holds a kernel lock on a file or a directory never waits for a visitor to find its file without a deadline.
 //   - A request that changes anything ends with endChange, and never says EINTR.
 package mount
