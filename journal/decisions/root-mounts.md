@@ -52,6 +52,9 @@ The stable writes of the kernel's NFS server would be refused. It was never trie
 **Still open:** a write through the kernel's pages that is killed stays in part, as on ext4 (`killed-write-through-the-pages-is-whole`). To fetch it whole would cost every
 write that crosses a page a copy from its caller's memory, and the caller's memory is gone by the time that a close shows the kill. We did not try it.
 
+**Also open:** since Linux 6.6 a `read` through such an `O_RDWR` descriptor can mix two writes (`one-read-of-pages-sees-one-state`: 104 of 482 reads, and 70 of 287 at `0d7faa3`).
+We found it by porting that case to a ring. By reading, the kernel there asks nothing before it reads cached pages. To keep those descriptors off the pages would end it, but would refuse fio's synced writes through io_uring.
+
 ## Creates and NFS
 
 No create empties a file, since only the kernel knows what a security module allows. That made the check for a running program in `checkTaken` dead, and it went.

@@ -84,18 +84,6 @@ func (t Thread) readsFrom(call Call, inode uint64) (offset uint64, ok bool) {
 	return offset, err == nil && field(info, "ino") == fmt.Sprint(inode)
 }
 
-// SendfileLength returns how many bytes a sendfile(2) will copy unless it is interrupted, or 0 if that cannot be seen.
-func (t Thread) SendfileLength(call Call) uint64 {
-	source, at, count := uint32(call.Args[1]), call.Args[2], call.Args[3]
-	from, seen := t.startOfCopy(t.fdinfo(source), at)
-	if !seen {
-		return 0
-	}
-	var held unix.Statx_t // which stays empty after a failure
-	_ = unix.Statx(unix.AT_FDCWD, t.path(fmt.Sprint("fd/", source)), unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &held)
-	return min(count, held.Size-min(from, held.Size), maxCallBytes)
-}
-
 // fdinfo starts with a newline, for field.
 func (t Thread) fdinfo(descriptor uint32) []byte {
 	return append([]byte{'\n'}, t.read(fmt.Sprint("fdinfo/", descriptor))...)
