@@ -59,20 +59,24 @@ func TestNoCaseIsLeftOutInSilence(t *testing.T) {
 func TestEveryListedCaseIsRunAndIsInTheManual(t *testing.T) {
 	names, notice := casesToRun(t)
 	names = append(names, strings.Fields(notice)...) // on-kernel runs those
-	text := readText(t, "README.md")
+	text := readText(t, "README.md") + readText(t, "docs/known-issues.md")
 	listed := map[string]bool{}
 	for _, list := range []string{"cases/expected-failures", "cases/impossible"} {
-		for _, name := range regexp.MustCompile(`(?m)^[^#
-].*`).FindAllString(readText(t, list), -1) {
+		for _, name := range regexp.MustCompile(`(?m)^[^#\n].*`).FindAllString(readText(t, list), -1) {
 			switch {
 			case listed[name]:
 				t.Errorf("%s is listed twice", name)
 			case !slices.Contains(names, name):
 				t.Errorf("%s is in %s, but is not run", name, list)
 			case !strings.Contains(text, "`"+name+"`"):
-				t.Errorf("%s is in %s, but the README does not name it", name, list)
+				t.Errorf("%s is in %s, but neither README.md nor docs/known-issues.md names it", name, list)
 			}
 			listed[name] = true
+		}
+	}
+	for _, name := range names {
+		if !listed[name] && strings.Contains(text, "`"+name+"`") {
+			t.Errorf("%s is named as a known issue, but is not listed as failing", name)
 		}
 	}
 }
