@@ -185,3 +185,54 @@ A second reader has since found the last two rows above as strict as before, and
 
 The slower cases were not all run again after `d65f177`. Every independent test of the fixes found new bugs, the last one too, so more are to be expected.
 Most lay in two rules that guess: whether a dead mount had finished a file, and whether a directory without trash was emptied. No independent test has tried the last two changes to the product.
+
+## Tests that changed with format 6
+
+Each row gives its author's reason. No second reader had checked them when this was written.
+
+### One write intent
+
+| Test | Change |
+|---|---|
+| `failed-task-of-a-fenced-node-blocks-no-rerun` | **Looser:** its first rename of the directory may be refused once. It contradicted `killed-mounts-empty-frame-takes-no-final-name`. |
+| `fenced-mount-marks-no-file` | **Looser:** it allows one refusal. It demanded the rename that `killed-mounts-half-file-takes-no-new-name` forbids. |
+| `client/intent_losses_test.go` | It asks the servers by a rename, since the mount's own judge is gone. After a writer has had the error, it demands one more refusal. Its check that `WrittenBeneath` lists an incomplete file went with that judge; the servers' refusal of the directory is still tested. |
+| `TestAFileIsNotWholeUntil…` | Now `TestAFileThatLostWritesInAFenceReplacesNothingAfterARejoin`: the writer's close no longer lets the file replace another. |
+| `client/intent_test.go` | A second try of a replacement must fail, where it had to succeed. |
+| `sim/room_test.go`, `lab/hostile` | A rename in place of `CheckComplete`, and `SetIntent` in place of two calls. |
+
+A `syncfs` by the thread that opened a file counts as that file's own sync. Without that, two of the four `…-is-moved` cases fail.
+
+### Every mount needs root
+
+[The decision](decisions/root-mounts.md#the-cases-that-went) lists the cases that were deleted or renamed.
+
+| Test | Change |
+|---|---|
+| The mount's tests of visitors, moves, permissions, races and rollbacks, and `TestALostLockBarsItsHolderAfterARejoinAndAfterARestart` | They run on an ordinary mount, with the same assertions. The variants that reached files by name went. |
+| `TestAMountThatCannotHearOfSyncfsLeavesItNothingToDo`, `TestAnUntracedWriteAtAnOldEndIsRefusedOnceUnlessItFillsAHole`, `TestAnUntracedCallerIsToldOfNoCapabilities`, `TestLaterCallsDoNotRenewALookAtCapabilities`, `TestALockThatGivesEBADFIsNotHeldOnAMountThatCannotTraceItsCaller`, three subtests of `TestCallsThatAreNotCounted`, `predecessor_test.go` | Deleted. They tried only mounts that are now refused, or code that is gone. |
+| `TestALostLockBarsANewDescriptorOfItsHolder` | The `EIO` may now come from the open, and not only from the read. |
+| `TestACopyMayNarrowTheMask…` | Now `TestNoChmodNarrowsTheMask…`. |
+| `long-synced-write-is-whole-io-uring`, `synced-fragments-are-whole-io-uring`, `report-after-a-killed-job-follows-its-write` | **Looser:** each accepts a refusal of the write. |
+| The torture's judge | Stricter: it lost its allowance for renames on mounts without root, with that row of its test. |
+| The independent record | Its two mounts without root's powers are now ordinary ones, under new names, so that its allowances for them do not apply. No load or check was edited. |
+
+### Maps
+
+| Test | Change |
+|---|---|
+| `vfs/evict_test.go` | Replaced by the transcript `drop-in-a-direct-read.txt`, which has its fence and more. In the fake kernel a pin now makes the page dirty, as in the real one. |
+| `recall-in-a-direct-read.txt` | It gains a write-back. The sync is failed just after the drop and not just before, which is still before the read returns. |
+| `write-through-pages-that-grew.txt` | It gains a failure of the next sync. |
+| `local-drop-tells-of-a-direct-read-into-a-map` | Its slow disk is a loop device on a paused mount, in place of a mount without ptrace. |
+
+### The trash
+
+| Test | Change |
+|---|---|
+| `trash-gives-up-only-enough`, `trash-of-linked-files-gives-way`, `allocation-fits-beside-the-trash`, `thinned-shot-is-not-restored-in-silence` | Deleted, since they demand eviction. The last one's check is now in `TestARestoreBesideAPurgeIsWholeOrSaysThatItIsNot`, and the weight of linked files in `TestTheTrashWeighsAFileWhoseOtherNameWentLater`. |
+| The two `TestTheTrashGivesWay…` | Now `TestTheTrashKeepsItsTimeOnFullBlockServers` and `…OnAFullMetadataServer`. |
+| `TestTheTrashOutlastsTheRoomThatASlowBackupTakes`, `TestOnlyALastingShortage…`, `TestWhatWasDeletedInOneMoment…`, `TestAbsentServersAndPinnedRoomAreNotFullDisks` | Deleted with eviction and its gates. |
+| The judge of the mix `features`, and the torture's restore | Stricter: full disks are no excuse. |
+| `TestAnUnusedTrashCostsNoKey…` | **Looser,** as `…CostsOneBlindWrite…`: an unlink writes 5 keys, not 4. |
+| `describeTree` in `sim/trash_test.go` | It leaves out a link's serial, where it left out the count of restores that the serial replaces. |

@@ -28,7 +28,7 @@ itself as from anybody, which costs one round trip when it holds the key.
 | A stored mark on each directory | Paths lead through directories that are being written, so those would be marked, and their creates would stall. |
 | A stored mark on each granted key and each watch | **Chosen.** One batched write when a key is first granted. Caches outlive the election, and unmarked keys never wait. |
 
-With 800 mounts at 20,000 files a second, killing a leader stalled no mount for longer than 0.88 s ([docs/scale.md](../../docs/scale.md)).
+With 800 mounts at 20,000 files a second, killing a leader stalled no mount for longer than 0.88 s ([runs/farm.md](../runs/farm.md)).
 
 ## What the kernel may keep
 

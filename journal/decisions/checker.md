@@ -73,7 +73,7 @@ The block server peaked at 30 MiB. The memory is mostly the store's 1 GiB of cac
 | 300 million | 278 s | 48.9, 39.2 s | 6.1 to 7.7 | 2,544 MiB | 1,797 MiB | 87 MiB | 35 MiB | 20.5 GiB |
 
 Time grows with the files, and memory stops once the caches are full. The metadata fitted in the machine's page cache, so a cold disk would be slower. With `--verify-data`, 3 and 30 million
-took 3.2 and 28.1 s, and `scrub --once` took 4.0 and 43.8 s. On 15 machines the check of 300 million took 19.8 s ([docs/scale.md](../../docs/scale.md)).
+took 3.2 and 28.1 s, and `scrub --once` took 4.0 and 43.8 s. On 15 machines the check of 300 million took 19.8 s ([runs/farm.md](../runs/farm.md)).
 The load goes through ordinary transactions, and we did not build a path that ingests whole tables.
 
 ### What the scrubber costs

@@ -90,7 +90,7 @@ On separate machines the audit's 6,400 files then took 4.0 s, where they had tak
 
 ## When a few files live on
 
-In [the run with failures at full size](../../docs/scale.md#when-servers-fail) the block servers filled up. We blamed the failures, and could not make one cause it. The other thing that was new in that run was that one file
+In [the run with failures at full size](../runs/farm.md#when-servers-fail) the block servers filled up. We blamed the failures, and could not make one cause it. The other thing that was new in that run was that one file
 in twenty was never deleted. A cell has about 35 files, so five cells in six then keep one, and all their room must come back by punching: 130 cells a second on each server.
 A cell cost two syncs and its punches, and then a rest of three times all that. So a disk that took 2 ms to sync could not keep up, however idle it was.
 

@@ -1,6 +1,6 @@
 # Going to separate machines
 
-[docs/scale.md](../../docs/scale.md) has the results. This is what we learnt on the way.
+[runs/farm.md](../runs/farm.md) has the results. This is what we learnt on the way.
 
 **On one machine the cost is CPU. On many it is round trips.** With 96 mounts on separate machines, at a rate that left every CPU idle more than half the time, the slowest
 1% took 71 ms. A look-up cost two round trips, because the leader asked its peers whether it still led, and caches filled slowly, because a name had to be
@@ -30,4 +30,4 @@ machines a run has, the more surely one of them is on a busy host. Placing leade
 
 **We nearly took a slow day for a regression.** 20,000 a second took 105 ms where it had taken 49. Run side by side on the same machines, the newer code was a quarter faster.
 
-**Small disks made their own failure.** See [docs/scale.md](../../docs/scale.md#when-servers-fail). The run should have had less load, or the failures one at a time.
+**Small disks made their own failure.** See [runs/farm.md](../runs/farm.md#when-servers-fail). The run should have had less load, or the failures one at a time.

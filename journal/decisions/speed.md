@@ -63,7 +63,7 @@ took 7.5 ms where its sync took 1.6, and a block write 2.9 ms where its sync too
 | [Cold caches](shelves.md) | Three fifths of a cold job start's calls | |
 
 Together, in turn on one machine: 3,002 / 3,247 / 3,639 files a second before (`3bc6a68`), and 3,159 / 3,863 / 4,173 after (`4c3b771`). The ranges overlap. On separate machines the wait fell by
-[a quarter](../../docs/scale.md#the-main-job).
+[a quarter](../runs/farm.md#the-main-job).
 
 **Why that is still half the aim.** 11,000 files a second on 32 cores allows 2.9 ms of CPU a file, with no core ever idle. At `2027e51`, on an 8-core machine, a file cost 5 to 6 ms: 39% in the mounts, 31% in the metadata servers, 17% in the load and
 13% in the block servers, with some 110 context switches. No part has a peak. In a mount (profiled a little earlier), 39% is system calls, 15% the runtime finding work or sleeping, 8% the cache and 7% the allocator. An unsafe cache in the kernel would save 8% of the whole.
