@@ -16,6 +16,7 @@
 // Package proc reads that in /proc, for these and for several below. admission.go refuses the callers that are not there.
 //
 //	write_calls.go      where a write(2) ends, so that it is published whole
+//	write_kills.go      whether a long one through the pages was killed before its end
 //	write_synced.go     how one that must be synced is published before any of it is answered
 //	write_killed.go     where the offset belongs after a call whose caller was killed
 //	write_copies.go     where a sendfile(2) or a copy_file_range(2) ends
@@ -65,6 +66,10 @@
 //	page_followed.go    the sizes of files that are open for reading and have no delegation
 //	page_stores.go      what has been stored to maps is fetched before a rename, a syncfs or a stop
 //	page_targets.go     a read into a memory map is not lost when that map's pages are dropped
+//	page_evictions.go   where the mount does not serve such a read, its pages are reclaimed and not dropped
+//	page_storers.go     which processes may store to a map
+//	generations.go      a file whose lock was lost gets a new inode, so that the old holder shares no pages
+//	syncfs_errors.go    every syncfs(2) that is under way hears of a failure
 //
 // # Rules for a new request
 //
