@@ -10,4 +10,4 @@
 
 **Test.** `TestWritesWaitWhileEveryDiskLacksTheLastFile`. Case: `last-second-block-disks-take-no-only-copies`.
 
-**Cost.** A restart reads every partition once for each such arena of the server. While a partition is down, the server is used 3 s later, and unchecked.
+**Cost.** A restart reads every partition once for each such arena of the server. While a partition is down, the server [stands in](../../decisions/first-disks-and-last-seconds.md).

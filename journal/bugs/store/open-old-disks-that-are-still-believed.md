@@ -4,16 +4,17 @@
 
 | Suspicion | Outcome |
 |---|---|
-| Whole machines are put back with their notes | No fix is possible: [no message differs](../../../docs/store.md#when-every-disk-goes-back) from those after a power cut. |
+| Whole machines are put back with their notes | No fix is possible: [no message differs](../../../docs/store.md#why-no-server-can-know) from those after a power cut. The operator must run `paddock restore` where the authority is. |
 | A failure domain with most of the metadata servers goes back, while the rest are down | Open. It cannot be told from a power cut in that domain after the rest were lost, so a fix would make that wait for an operator. |
 | A disk of format 1 that `7e310c6` migrated has lost its gaps | No fix is possible, since they are stored nowhere else. Empty a server that missed a restore under format 1. |
+| A server's very first start is on a bare mount point | [Refused](../../decisions/first-disks-and-last-seconds.md) if `/etc/fstab` lists the disk. If nothing on the machine says that a disk belongs there, the directory is the one that the operator chose. |
 | A block server in a container starts on a bare mount point | [Fixed](../mounts/bug-bound-mount-points-passed-for-disks.md). |
 | One arena that is whole nowhere keeps every new disk a stand-in | Left. Writes wait only if no other disk has room, and `status` then asks for `fsck --repair`. |
 | A witness counts as having outlived a server whichever boot it met | No fault found. Its process has run on since that boot, so it has forgotten no later mark. |
 
 ## Block disks that go back by under a second
 
-A snapshot that lacks the last piece of an arena [is now known](../blocks/bug-last-second-snapshots-took-new-files.md). By reading, it still passes if a partition is down as it starts, or if every arena that it falls short in was retired within that second.
+A snapshot that lacks the last piece of an arena [is now known](../blocks/bug-last-second-snapshots-took-new-files.md). That [holds while a partition is down](../../decisions/first-disks-and-last-seconds.md) too. By reading, it still passes if every arena that it falls short in was retired within that second.
 
 For a snapshot that lacks nothing, no fix is possible, since it is the disk, byte for byte. One such disk is enough for new files to be placed.
 Those give `EIO` if the right disks then return all together. Nothing is destroyed: the right disks are known to be behind, and every file is there if they return in turn.
