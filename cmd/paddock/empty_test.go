@@ -87,6 +87,8 @@ func TestABlockServerTakesNoOrdersFromASecondFounding(t *testing.T) {
 		must(t, os.RemoveAll(c.Node(name).Data))
 		must(t, os.Rename(c.Node(name).Data+".unmounted", c.Node(name).Data))
 	}
-	c.Restart(slices.Concat(metas, blocks, []string{"mount1"})...)
+	c.Restart(slices.Concat(metas, blocks)...)
+	c.AwaitHealth() // which brings the authority to servers whose notes are gone
+	c.Restart("mount1")
 	wantFile(t, c.Mount(1, "shot", "frame"), "pixels")
 }
