@@ -13,7 +13,7 @@ Each decision has one file, with the problem, the options and their numbers, the
 | File data | [The layout on disk](decisions/arena-layout.md), [the cost of a write](decisions/data-path.md), [promising room to `write`](decisions/credit.md) |
 | Upkeep | [Rebuilding copies](decisions/healing.md), [reclaiming space](decisions/reclaiming.md), [fsck and the scrubber](decisions/checker.md) |
 | Caching | [A cache that is never stale](decisions/caching.md), [filling it in batches](decisions/shelves.md), [keeping inputs](decisions/inputs.md), [directories in the kernel's cache](decisions/lent-directories.md) |
-| Pages and maps | [Delegations](decisions/delegations.md), [one record for each file](decisions/one-record-for-each-file.md), [older kernels](decisions/older-kernels.md), [why a node's death can fail a map's other users](decisions/deaths-that-a-map-must-hear-of.md) |
+| Pages and maps | [Delegations](decisions/delegations.md), [one record for each file](decisions/one-record-for-each-file.md), [older kernels](decisions/older-kernels.md), [direct reads into a map](decisions/pages-that-leave-unasked.md), [why a node's death can fail a map's other users](decisions/deaths-that-a-map-must-hear-of.md) |
 | Callers | [Why every mount needs root](decisions/root-mounts.md), [PID namespaces](decisions/callers.md), [calls that cannot be read](decisions/untraced-callers.md), [finding the end of a `write`](decisions/write-atomicity.md), [signals and early renames](decisions/ordinary-programs.md), [what the kernel decides alone](decisions/what-the-kernel-decides.md) |
 | Names | [Look-ups](decisions/look-ups.md), [file handles and listings](decisions/handles-and-listings.md), [bind mounts and hard links](decisions/link-serials.md) |
 | Speed | [The baseline](decisions/baseline.md), [the bottleneck as it moved](decisions/speed.md), [a file's cost in the kernel](decisions/mount.md), [a call's cost](decisions/cpu-per-call.md), [the load](decisions/farm-load.md), [the main job](decisions/main-job.md), [other filesystems](decisions/results-of-format-1.md), [separate machines](decisions/scale.md) |
@@ -22,5 +22,5 @@ Each decision has one file, with the problem, the options and their numbers, the
 ## Records
 
 - **Bugs.** Each since `f7c9a75` has a file, in the folder of its area: [backup](bugs/backup/), [blocks](bugs/blocks/), [fences](bugs/fences/), [gateways](bugs/gateways/), [locks](bugs/locks/), [maps](bugs/maps/), [mounts](bugs/mounts/), [names](bugs/names/), [permissions](bugs/permissions/), [reads](bugs/reads/), [security](bugs/security/), [store](bugs/store/), [trash](bugs/trash/), [writes](bugs/writes/). [The earlier ones](bugs/before-f7c9a75.md) share a file.
-- **Runs of older commits:** [the torture](runs/torture.md), [the simulation](runs/simulation.md), [separate machines](runs/farm.md).
+- **Runs of older commits:** [the torture](runs/torture.md), [the simulation](runs/simulation.md), [separate machines](runs/farm.md), [older kernels](runs/kernels.md).
 - [costs.md](costs.md) has what the fixes cost, [fault-tests.md](fault-tests.md) the fault tests that failed or were changed, and [reviews.md](reviews.md) a second reading of the protocols and of changed tests.

@@ -7,6 +7,7 @@ The format and the protocol rise to 6. These are counts, and none of it was time
 | [One write intent](decisions/write-intent.md#what-it-costs) | A create puts one more row, and its close deletes it. The first write after a sync takes one more commit, and an overwrite with `O_TRUNC` one less. To rename a file that another node is writing waits about 2 s. |
 | [Every mount needs root](decisions/root-mounts.md) | Users without root, and unprivileged containers, can make no mount. Some synced writes through io_uring are refused. |
 | [The trash keeps its time](decisions/trash-keeps-its-time.md) | The trash can fill the disks. An unlink that no trash keeps writes 5 keys, not 4. |
+| [Direct reads into a map](decisions/pages-that-leave-unasked.md#what-it-costs) | Each write-back of a map reads a few files in `/proc` for each process that may store to it. A program with a read under way can get `EIO` with no loss. |
 | [A serial for each hard link](decisions/link-serials.md) | A field in the format and the protocol. |
 
 # What the fixes since `7e310c6` cost

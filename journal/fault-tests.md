@@ -225,6 +225,15 @@ A `syncfs` by the thread that opened a file counts as that file's own sync. With
 | `recall-in-a-direct-read.txt` | It gains a write-back. The sync is failed just after the drop and not just before, which is still before the read returns. |
 | `write-through-pages-that-grew.txt` | It gains a failure of the next sync. |
 | `local-drop-tells-of-a-direct-read-into-a-map` | Its slow disk is a loop device on a paused mount, in place of a mount without ptrace. |
+| `lost-lock-bars-a-background-job`, `one-long-read-sees-one-state` | Each gains variants. The defaults are unchanged. |
+
+### The servers
+
+| Test | Change |
+|---|---|
+| `TestARestoreOnNewMachinesNeedsTheAuthoritysNotes`, `TestServersThatHaveStartedOnNewMachinesStillNeedTheAuthoritysNotes` | They demanded that such a restore refuse, and that one on the farm's own machines need no authority. `credential_complete_test.go` replaces them. It demands that mounts are refused, and then that the revocation holds. |
+| `restore-after-a-fast-clock-stops-no-server-undeclared`, `restore-survives-a-late-server-when-another-was-idle-undeclared` | They deleted the notes to stand for whole machines going back, which now keeps mounts out. They put the old notes back instead. |
+| `old-programs-refuse-newer-disks`, `old-and-new-nodes-refuse-each-other`, `cases/programs/protocol.py` | They name format and protocol 6. |
 
 ### The trash
 

@@ -116,7 +116,7 @@ func appendLines(t *testing.T, log *os.File, appends *calls) {
 	}
 }
 
-// followLines allows an end within a line only during an append by its own node, which is the exception in docs/posix.md.
+// followLines allows an end within a line only during an append by its own node, which is the exception in docs/races.md.
 func followLines(t *testing.T, reader *os.File, appends *calls, finished *atomic.Bool) {
 	buffer, at, last := make([]byte, 100_000), 0, byte('\n')
 	for !finished.Load() && !t.Failed() {

@@ -12,7 +12,7 @@ import (
 
 const (
 	duelRounds = 20
-	// heldUp is how long a call must take before docs/posix.md lets it give ESTALE for a link that was removed.
+	// heldUp is how long a call must take before docs/races.md lets it give ESTALE for a link that was removed.
 	heldUp = time.Second
 )
 
