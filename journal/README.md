@@ -6,9 +6,9 @@ Each decision has one file, with the problem, the options and their numbers, the
 | Subject | Decisions |
 |---|---|
 | The metadata store | [Our own store, and not etcd](decisions/store.md), [transactions](decisions/transactions.md), [partitions](decisions/partitions.md), [where a commit's time goes](decisions/commits.md), [batching changes](decisions/admission.md), [overload](decisions/overload.md) |
-| Old disks and backups | [How a server learns that its disk is old](decisions/amnesia.md), [formatting, restoring and migrating](decisions/founding-and-restoring.md), [backups of a running farm](decisions/backup.md) |
+| Old disks and backups | [How a server learns that its disk is old](decisions/amnesia.md), [formatting, restoring and migrating](decisions/founding-and-restoring.md), [backups of a running farm](decisions/backup.md), [bare mount points and last-second snapshots](decisions/first-disks-and-last-seconds.md) |
 | Fences | [Fences and seals](decisions/fencing.md), [ordering fences and rejoins](decisions/fence-numbers.md), [locks](decisions/locks.md), [marking the files that are being written](decisions/write-intent.md) |
-| Access | [Why the servers check permissions](decisions/permissions.md), [ACLs](decisions/acls.md), [credentials](decisions/credentials.md), [the library for calls](decisions/rpc.md) |
+| Access | [Why the servers check permissions](decisions/permissions.md), [ACLs](decisions/acls.md), [credentials](decisions/credentials.md), [forgotten revocations](decisions/forgotten-revocations.md), [the library for calls](decisions/rpc.md) |
 | The trash | [Where deleted names are kept](decisions/trash.md), [why it no longer gives way on full disks](decisions/trash-keeps-its-time.md) |
 | File data | [The layout on disk](decisions/arena-layout.md), [the cost of a write](decisions/data-path.md), [promising room to `write`](decisions/credit.md) |
 | Upkeep | [Rebuilding copies](decisions/healing.md), [reclaiming space](decisions/reclaiming.md), [fsck and the scrubber](decisions/checker.md) |
@@ -21,6 +21,6 @@ Each decision has one file, with the problem, the options and their numbers, the
 
 ## Records
 
-- **Bugs.** Each since `f7c9a75` has a file, in the folder of its area: [backup](bugs/backup/), [blocks](bugs/blocks/), [fences](bugs/fences/), [gateways](bugs/gateways/), [locks](bugs/locks/), [maps](bugs/maps/), [mounts](bugs/mounts/), [names](bugs/names/), [permissions](bugs/permissions/), [reads](bugs/reads/), [security](bugs/security/), [store](bugs/store/), [trash](bugs/trash/), [writes](bugs/writes/). [The earlier ones](bugs/before-f7c9a75.md) share a file.
+- **Bugs.** Each since `f7c9a75` has a file, in the folder of its area: [backup](bugs/backup/), [blocks](bugs/blocks/), [fences](bugs/fences/), [gateways](bugs/gateways/), [locks](bugs/locks/), [maps](bugs/maps/), [mounts](bugs/mounts/), [names](bugs/names/), [permissions](bugs/permissions/), [reads](bugs/reads/), [security](bugs/security/), [store](bugs/store/), [trash](bugs/trash/), [writes](bugs/writes/). [The earlier ones](bugs/before-f7c9a75.md) share a file. A name that begins with `open-` was open when it was written, and [the README](../README.md#known-issues) says what is open now.
 - **Runs of older commits:** [the torture](runs/torture.md), [the simulation](runs/simulation.md), [separate machines](runs/farm.md), [older kernels](runs/kernels.md).
 - [costs.md](costs.md) has what the fixes cost, [fault-tests.md](fault-tests.md) the fault tests that failed or were changed, and [reviews.md](reviews.md) a second reading of the protocols and of changed tests.

@@ -8,6 +8,8 @@ The format and the protocol rise to 6. These are counts, and none of it was time
 | [Every mount needs root](decisions/root-mounts.md) | Users without root, and unprivileged containers, can make no mount. Some synced writes through io_uring are refused. |
 | [The trash keeps its time](decisions/trash-keeps-its-time.md) | The trash can fill the disks. An unlink that no trash keeps writes 5 keys, not 4. |
 | [Direct reads into a map](decisions/pages-that-leave-unasked.md#what-it-costs) | Each write-back of a map reads a few files in `/proc` for each process that may store to it. A program with a read under way can get `EIO` with no loss. |
+| [Forgotten revocations](decisions/forgotten-revocations.md) | After a restore, or a start without the notes, no mount is admitted until a command is run beside the authority. |
+| [Last-second snapshots](decisions/first-disks-and-last-seconds.md) | Block servers that all restart beside a stopped partition take no writes until it is back. |
 | [A serial for each hard link](decisions/link-serials.md) | A field in the format and the protocol. |
 
 # What the fixes since `7e310c6` cost

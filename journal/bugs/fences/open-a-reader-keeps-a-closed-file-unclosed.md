@@ -1,5 +1,7 @@
 # A reader kept a closed file unclosed
 
+**Closed in format 6,** by [the write intent](../../decisions/write-intent.md).
+
 **Found by** an independent test of [the fix for a child's close](bug-a-childs-close-vouched-for-half-a-file.md).
 
 **How it showed.** A program saved and closed a file that it had also opened to read. Its mount died, and the move of the file was refused once.

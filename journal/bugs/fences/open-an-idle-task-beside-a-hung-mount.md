@@ -1,5 +1,7 @@
 # Open: after a rejoin, an idle untraced task can have one change refused
 
+**Closed in format 6,** since [every mount now needs root](../../decisions/root-mounts.md).
+
 `cases/fences/idle-task-writes-beside-a-hung-mount-without-ptrace`. It takes another FUSE mount, in the task's namespace, that owes some answer from before the rejoin until the task wakes.
 `idle-task-writes-after-a-rejoin-without-ptrace` held in 7 runs of 7. It [has failed](../writes/bug-a-rejoin-blamed-idle-and-new-tasks.md) on a machine with other busy mounts, which would meet that condition.
 

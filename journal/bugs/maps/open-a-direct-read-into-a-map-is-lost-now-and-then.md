@@ -1,5 +1,7 @@
 # A direct read from a disk into a map is lost now and then
 
+**Closed in format 6,** by [an error from the next sync](../../decisions/pages-that-leave-unasked.md), but for the ways listed there.
+
 **Found by** repeating `direct-read-into-a-map-survives-a-sync` on a busy machine. That case has one node, and holds under delegations. With two the loss remains.
 
 **How it shows.** A program reads from a local disk with `O_DIRECT` into a shared map and calls `msync`, while another node writes to the same file without a pause.

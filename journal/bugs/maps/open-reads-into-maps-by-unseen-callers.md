@@ -1,5 +1,7 @@
 # Open: a read into a map is lost if its caller is not seen
 
+**Closed in format 6,** by [an error from the next sync](../../decisions/pages-that-leave-unasked.md), but for the ways listed there.
+
 `cases/maps/read-into-a-mapping-survives-without-ptrace`. A direct read [fills pages that have been dropped meanwhile](bug-a-read-into-a-map-was-lost.md), and a mount that may not trace the caller cannot store the bytes itself.
 
 ## No cure

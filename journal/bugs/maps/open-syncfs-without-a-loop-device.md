@@ -1,5 +1,7 @@
 # Open: without a loop device, syncfs passes over stores to a map
 
+**Closed in format 6,** since [every mount now needs root](../../decisions/root-mounts.md), and a writable one a loop device.
+
 `cases/maps/synced-filesystem-keeps-stores-without-a-loop-device`. [Root's mounts with one are cured](bug-syncfs-passed-over-stores.md).
 
 **No cure.** In Linux 6.12, `sync_filesystem` could wait in three places. `fuse_sync_fs` returns at once for the type `fuse`. That type has no block device. And no inode is dirty without the write-back cache, while pages' write-backs are only begun.

@@ -1,5 +1,7 @@
 # A write landed inside a dying writer's call
 
+**Closed in format 6,** by [refusing the second write once](../../decisions/root-mounts.md#writes-beside-a-killed-one).
+
 **Found by** reading [the fix for a killed write's offset](bug-a-killed-write-left-its-offset-behind.md).
 
 **How it showed.** Processes shared one open log, and one was killed in a long write. The others' lines overwrote the middle of that write, in 8 logs of 8.

@@ -1,5 +1,7 @@
 # Open: long writes whose call the mount cannot read
 
+**Closed in format 6,** by [refusing such writes](../../decisions/root-mounts.md#synced-writes-whose-end-cannot-be-found), and mounts without root.
+
 The kernel's side was read in the source of Linux 6.12. An independent check against excerpts of that source found the arguments that there is no cure sound.
 
 ## A killed call
