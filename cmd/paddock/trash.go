@@ -165,6 +165,9 @@ It exits with 1 unless all of that is back, and says what is not. If it is inter
 				return err
 			}
 			result, err := trash.Restore(command.Context(), mount.Trash{}, path, options)
+			for _, dir := range result.Unknown { // first, since there may be many, and the known losses matter more
+				fmt.Fprintf(os.Stderr, "%q has all that its trash kept, but is not known to be whole\n", dir)
+			}
 			for _, left := range slices.Sorted(maps.Keys(result.Left)) {
 				fmt.Fprintf(os.Stderr, "%q is not restored: %v\n", left, result.Left[left])
 			}
@@ -173,6 +176,9 @@ It exits with 1 unless all of that is back, and says what is not. If it is inter
 			}
 			if err == nil && len(result.Left) > 0 {
 				return describeLeft(result.Left)
+			}
+			if err == nil && len(result.Unknown) > 0 {
+				return errors.New("all that the trash kept is back, but the release before the upgrade did not record what was deleted while the trash was off")
 			}
 			return err
 		},

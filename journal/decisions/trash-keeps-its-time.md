@@ -44,6 +44,8 @@ Directories of formats 1 to 5 have no such key. With the key alone, a restore af
 | Store the time of the upgrade in each partition | It races with a new filesystem's first deletes. |
 | Mark each new trash entry | Chosen. Only a restore that brings back an unmarked entry doubts a directory without a trash, by its ctime. The doubt ends when those entries expire. |
 
-One gap cannot be closed: format 5 kept nothing about a directory that still had entries when its trash was turned on.
+At first only directories without a trash were doubted. But format 5 kept nothing about one that still had entries when its trash was turned on, and the restore exited with 0.
+Such a directory is stored just like one that lost nothing. To follow the mtimes of its trash entries back to a change that they do not explain would acquit quiet directories, but `rsync -a --delete` sets the mtime back after its deletes.
+So every directory that changed is doubted, and is reported apart from the known losses. That costs an exit status of 1 for each tree that was deleted before the upgrade, until those entries expire.
 
 **A wrong guess.** The test that counts an unlink's writes went on passing with the new key, which seemed to show that it was free. Its spy did not see `MaxTime`.

@@ -27,7 +27,6 @@ var (
 	ErrNameTaken        = errors.New("something newer has its name")
 	ErrOtherPermissions = errors.New("a directory above it has been made again, with other owners or permissions")
 	ErrThinned          = errors.New("the trash no longer has all that was deleted from it")
-	ErrUnrecorded       = errors.New("its trash was off, and the release before the upgrade did not record whether anything was deleted from it")
 	ErrWithheld         = errors.New("you may not restore all that was deleted from it")
 )
 
@@ -46,6 +45,8 @@ type Result struct {
 	Restored int
 	// Left has the paths that are not back whole, and why.
 	Left map[string]error
+	// Unknown has the other directories that may have lost files with their trash off, under a format that did not record that.
+	Unknown []string
 }
 
 type restoration struct {
@@ -72,16 +73,17 @@ func Restore(ctx context.Context, fs Filesystem, at string, options Options) (Re
 		oldest: math.MaxInt64, expired: map[string]int64{}, oldestUnrecorded: math.MaxInt64, doubted: map[string]int64{}}
 	filling.Go(func() error { return r.begin(at, options) })
 	err := filling.Wait()
-	for dir, through := range r.doubted {
-		if r.oldestUnrecorded <= through && r.result.Left[dir] == nil {
-			r.leave(dir, ErrUnrecorded)
-		}
-	}
 	for dir, beside := range r.expired {
 		if r.oldest <= beside {
 			r.leave(dir, ErrThinned)
 		}
 	}
+	for dir, through := range r.doubted {
+		if r.oldestUnrecorded <= through && r.result.Left[dir] == nil {
+			r.result.Unknown = append(r.result.Unknown, dir)
+		}
+	}
+	slices.Sort(r.result.Unknown)
 	if err == nil && r.result.Restored == 0 && len(r.result.Left) == 0 {
 		err = fmt.Errorf("%q: %w", at, ErrNotInTrash)
 	}
@@ -251,9 +253,7 @@ func (r *restoration) fill(at string, from []directory) error {
 	if found.expiredThrough >= max(r.since, 1) {
 		r.expired[at] = found.expiredBeside
 	}
-	if found.doubtedThrough != 0 {
-		r.doubted[at] = found.doubtedThrough
-	}
+	r.doubted[at] = found.doubtedThrough
 	r.mu.Unlock()
 	subdirectories, err := r.fs.Subdirectories(at)
 	if err := unlessOutOfSight(at, err); err != nil {

@@ -84,14 +84,10 @@ func (c *Call) emptiedUnkept(dir node) int64 {
 	return max(kv.Counter(kv.Peek(c.Tx, schema.UnkeptKey(dir.id))), dir.TrashState().UnkeptEmptiedAt)
 }
 
-// changedUnkept returns when a directory last changed with its trash off. Formats before 6 stored no UnkeptKey,
-// so this is all that bounds what they deleted from it and did not keep.
-func (c *Call) changedUnkept(dir node) int64 {
-	state := dir.TrashState()
-	if state.Keep > 0 {
-		return state.UnkeptChangeAt
-	}
-	return max(state.UnkeptChangeAt, dir.Ctime, kv.Counter(kv.Peek(c.Tx, schema.ChangeTimeKey(dir.id))))
+// lastChange bounds when a format before 6 deleted from a directory and kept nothing. Those stored no UnkeptKey,
+// and no sure trace of a time in which the trash was off, so its present policy says nothing of that.
+func (c *Call) lastChange(dir node) int64 {
+	return max(dir.Ctime, kv.Counter(kv.Peek(c.Tx, schema.ChangeTimeKey(dir.id))))
 }
 
 func (n node) noteThinned(through, missedUntil int64) {

@@ -55,9 +55,6 @@ func (c *Call) setKeep(dir node, keep time.Duration) {
 	if keep < state.Keep {
 		c.keepUntil(dir, c.Now+int64(state.Keep))
 	}
-	if keep > 0 {
-		state.UnkeptChangeAt = c.changedUnkept(dir)
-	}
 	state.Keep = keep
 	c.Tx.Add(schema.TrashPolicyKey(dir.id), 1)
 }

@@ -38,7 +38,7 @@ type TrashState struct {
 	ExpiredThrough, ExpiredBeside int64
 	// MovedAt is when a directory came under those above it. Its own Guards speak for all the time before.
 	MovedAt int64
-	// UnkeptChangeAt is when a directory last changed with its trash off, if that has been turned on since.
+	// UnkeptChangeAt only keeps its position. What older formats stored there is never later than the directory's last change.
 	UnkeptChangeAt int64
 	// UnkeptEmptiedAt is what format 5 stored in place of an UnkeptKey, for a directory that was empty when its trash was turned on.
 	UnkeptEmptiedAt int64

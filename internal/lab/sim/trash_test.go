@@ -357,10 +357,10 @@ func TestARestoreBesideAPurgeIsWholeOrSaysThatItIsNot(t *testing.T) {
 	})
 }
 
-func TestARestoreOfAnOlderFormatsDeletesDoubtsADirectoryWithoutATrash(t *testing.T) {
+func TestARestoreOfAnOlderFormatsDeletesDoubtsWhatChangedAtThatTime(t *testing.T) {
 	t.Parallel()
 	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
-		for _, how := range []string{"left off", "turned on", "deleted since"} {
+		for _, how := range []string{"left off", "turned on", "turned on before the upgrade", "deleted since"} {
 			c.Must(a.Mkdir(how))
 			c.Must(a.Mkdir(how + "/scratch"))
 			c.publish(a, how+"/scratch/cache")
@@ -381,11 +381,18 @@ func TestARestoreOfAnOlderFormatsDeletesDoubtsADirectoryWithoutATrash(t *testing
 					}
 				})
 			}
-			if how == "turned on" {
+			switch how {
+			case "turned on":
 				c.setTrash(a, how+"/scratch", time.Hour)
+			case "turned on before the upgrade":
+				c.Tamper(scratch.Partition(), func(tx kv.Tx) {
+					record := schema.Get[schema.Inode](tx, schema.InodeKey(scratch))
+					record.Trash = &schema.TrashState{Keep: time.Hour}
+					schema.Put(tx, schema.InodeKey(scratch), record)
+				})
 			}
 			result, err := trash.Restore(c.ctx, trashOn{a}, "/"+how, trash.Options{})
-			if c.Must(err); (result.Left["/"+how+"/scratch"] == trash.ErrUnrecorded) != isOld || !isOld && len(result.Left) > 0 {
+			if c.Must(err); slices.Contains(result.Unknown, "/"+how+"/scratch") != isOld || !isOld && len(result.Unknown) > 0 || len(result.Left) > 0 {
 				c.Errorf("%s: %+v", how, result)
 			}
 		}
