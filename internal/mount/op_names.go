@@ -21,6 +21,9 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if name == "." || name == ".." {
 		return fs.lookUpByHandle(cancel, in, name, out)
 	}
+	if fs.permits.lookUpRemoval(in, name, out) {
+		return fuse.OK
+	}
 	status := fs.lookUp(cancel, in, name, out)
 	if status == fuse.Status(errTryAgain) {
 		fs.hearSteps(in.NodeId) // only a step shows that the next try began later
@@ -208,6 +211,9 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 
 func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
+	if fs.permits.grantRemoval(r.inode, name) {
+		return r.end(errPermitted)
+	}
 	err := fs.client.Unlink(r.ctx, r.caller, r.inode, name)
 	if err == nil {
 		fs.submounts.covers.put(hardLink{}, dentry.Place{Parent: in.NodeId, Name: name})
@@ -217,6 +223,9 @@ func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name str
 
 func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	r := fs.begin(cancel, in)
+	if fs.permits.grantRemoval(r.inode, name) {
+		return r.end(errPermitted)
+	}
 	at := dentry.Place{Parent: in.NodeId, Name: name}
 	err := fs.empty(&r, at, func(believed paddock.Inode) error { return fs.client.Rmdir(r.ctx, r.caller, r.inode, name, believed) })
 	if err == nil {

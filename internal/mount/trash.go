@@ -109,7 +109,7 @@ func (Trash) Set(dir string, request api.SetTrashRequest) (settled bool, err err
 // Restore takes one entry out of the trash.
 func (Trash) Restore(dir string, request api.RestoreRequest) error {
 	return withShortPath(dir, func(dir string) (err error) {
-		if request.Permit, err = askPermit(unix.AT_FDCWD, dir, request.Type); err != nil {
+		if request.Permit, err = askPermit(dir, request.Type); err != nil {
 			return err
 		}
 		return setAttribute(dir, restoreAttribute, &request)

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -13,8 +14,8 @@ import (
 	"github.com/paddockfs/paddock/internal/client/trash"
 )
 
-// A sandbox such as Landlock sees only a setxattr in a restore, and only an ioctl in a purge. So the caller first makes a node in the same directory,
-// under a reserved name. It has the type of what is restored, or is a regular file for a purge.
+// A sandbox such as Landlock sees only a setxattr in a restore. So the caller first makes a node in the same directory,
+// under a reserved name. It has the type of what is restored.
 // If the kernel lets that through, the mount makes nothing, and keeps the name as a permit.
 const (
 	permitPrefix = ".paddock permit to restore "
@@ -32,6 +33,7 @@ type permit struct {
 type permits struct {
 	mu     sync.Mutex
 	unused []permit
+	madeUp atomic.Uint32 // nodes; see trash_removals.go
 }
 
 // grant reports whether the request is for a permit, and not for a node.
@@ -39,10 +41,15 @@ func (p *permits) grant(node *api.MakeRequest) bool {
 	if !strings.HasPrefix(node.Name, permitPrefix) {
 		return false
 	}
+	p.keep(permit{node.Name, node.Dir, node.Mode & syscall.S_IFMT})
+	return true
+}
+
+func (p *permits) keep(granted permit) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.unused = append(p.unused[max(len(p.unused)-maxPermits, 0):], permit{strings.Clone(node.Name), node.Dir, node.Mode & syscall.S_IFMT})
-	return true
+	granted.name = strings.Clone(granted.name)
+	p.unused = append(p.unused[max(len(p.unused)-maxPermits, 0):], granted)
 }
 
 // use reports whether the permit has been granted, and uses it up.
@@ -58,23 +65,23 @@ func (p *permits) use(shown permit) bool {
 	return false
 }
 
-// askPermit is the caller's end. The path dir leads on from the descriptor at.
-func askPermit(at int, dir string, kind uint32) (name string, err error) {
+// askPermit is the caller's end.
+func askPermit(dir string, kind uint32) (name string, err error) {
 	name = permitPrefix + rand.Text()
 	path := dir + "/" + name
 	switch kind {
 	case syscall.S_IFDIR:
-		err = unix.Mkdirat(at, path, 0)
+		err = unix.Mkdir(path, 0)
 	case syscall.S_IFLNK:
-		err = unix.Symlinkat(".", at, path)
+		err = unix.Symlink(".", path)
 	default:
-		err = unix.Mknodat(at, path, kind, 0)
+		err = unix.Mknod(path, kind, 0)
 	}
 	switch err {
 	case errPermitted:
 		return name, nil
 	case nil:
-		unix.Unlinkat(at, path, map[uint32]int{syscall.S_IFDIR: unix.AT_REMOVEDIR}[kind])
+		unix.Unlinkat(unix.AT_FDCWD, path, map[uint32]int{syscall.S_IFDIR: unix.AT_REMOVEDIR}[kind])
 		return "", trash.ErrNotPaddock
 	}
 	return "", err

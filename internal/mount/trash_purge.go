@@ -20,7 +20,7 @@ func (fs *filesystem) purgeTrash(r *request, given, into []byte) error {
 	if _, err := order.UnmarshalMsg(given); err != nil {
 		return syscall.EINVAL
 	}
-	isPermitted := fs.permits.use(permit{order.Permit, r.inode, syscall.S_IFREG})
+	isPermitted := fs.permits.useRemovals(r.inode, order.Permit)
 	report, err := fs.client.PurgeTrash(r.ctx, r.unchecked(), r.inode, order, isPermitted)
 	report.Errno = uint32(paddock.Errno(err))
 	return answerIoctl(into, &report)
@@ -80,7 +80,7 @@ func (d trashDir) Purge(order api.PurgeOrder) (report api.PurgeReport, err error
 		if err := syscall.Errno(report.Errno); err != api.ErrNeedsPermit || order.Permit != "" {
 			return report, err
 		}
-		if order.Permit, err = askPermit(int(d.Fd()), ".", syscall.S_IFREG); err != nil {
+		if order.Permit, err = askRemovals(int(d.Fd())); err != nil {
 			return report, err
 		}
 	}

@@ -26,7 +26,7 @@ Whoever may delete a file may now destroy it at once, so the trash guards agains
 | Who walks live directories? | The command, by descriptors, so the kernel applies mount points and permissions | By paths, as a restore does: a user could lead root's purge into another show with a symbolic link. |
 | Order | Contents before their directory, whose emptiness the transaction compares | The directory first: an interruption would leave entries that no path reaches. |
 | A request | Up to 64 entries by name, from an earlier listing | A scan in the transaction would conflict with every delete in a busy directory. |
-| Sandboxes and read-only mounts | The permit of a restore, asked only where there is something to free | A permit by `unlink`, which would match Landlock's right to remove. The kernel asks Landlock only about a name that exists, so the mount would have to invent an inode. |
+| Sandboxes and read-only mounts | Permits by `unlink` and `rmdir`, asked only where there is something to free. The kernel asks Landlock only about a name that exists, so the mount makes up a node. | The permit of a restore, which was built first: a sandbox that allowed making files and forbade removing them did not stop a purge. |
 | A link at the end of PATH | Followed only before a slash | The rule of a restore, which follows it unless the trash has that name: the first run would purge the name, and the second the link's target. |
 
 The mount stops after 8,192 entries and the command asks again, because a request is not interrupted by a signal that its caller handles.

@@ -24,6 +24,7 @@ const (
 	variantBits  = 7 << variantShift
 	variantShift = 58
 	serialBit    = 1 << 63
+	madeUpBits   = twinBit | 1<<32
 )
 
 const (
@@ -136,7 +137,13 @@ func InodeIn(node uint64) paddock.Inode {
 	return paddock.Inode(node &^ (aliasBit | variantBits))
 }
 
+// MadeUpNode returns a node id that stands for no inode.
+func MadeUpNode(serial uint32) uint64 { return madeUpBits | uint64(serial) }
+
 func (n *Nodes) Inode(node uint64) paddock.Inode {
+	if node>>32 == madeUpBits>>32 {
+		return 0
+	}
 	if !isAlias(node) {
 		return paddock.Inode(node)
 	}
