@@ -63,7 +63,9 @@ func BreakIntent(tx kv.Tx, row kv.Key) {
 
 func (c *Call) breakIntent(file node, fenced paddock.Epoch) {
 	if intent, had := file.removeIntent(fenced, 0); had && file.counts(intent) {
-		intent.State, intent.Version = schema.Unfinished, max(intent.Version, file.EmptiedAt)
+		if intent.State = schema.Unfinished; intent.Version < file.EmptiedAt {
+			intent.Version, intent.Lasting = file.EmptiedAt, false // as before the fence, it counts only while the file stays empty
+		}
 		c.addBroken(file, intent)
 		file.save(c.Tx)
 	}

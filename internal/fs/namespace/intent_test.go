@@ -62,6 +62,22 @@ func TestTheMarksOfEarlierFormatsMeanWhatTheyDid(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsWrittenAfreshAcrossAFenceIsWhole(t *testing.T) {
+	for name, want := range map[string]error{"written": nil, "left empty": syscall.EIO} {
+		t.Run(name, func(t *testing.T) {
+			tr := newTree(t, "tmp", "current")
+			id, dead := tr.resolve("tmp"), api.Change{ID: api.CallID{Epoch: 5}}
+			tr.watch(func(c *Call) error { return c.SetIntent(&api.SetIntentRequest{Change: dead, Inode: id, Writing: true}) })
+			do(tr, (*Call).SetAttr, api.SetAttrRequest{Inode: id, Set: api.SetSize})
+			tr.update(func(tx kv.Tx) { BreakIntent(tx, schema.IntentKey(5, id)) })
+			if want == nil {
+				do(tr, (*Call).SetAttr, api.SetAttrRequest{Inode: id, Set: api.SetSize, Size: 3})
+			}
+			tr.expect("the rename", tr.rename("tmp", "current"), want)
+		})
+	}
+}
+
 func TestAnIntentLeavesNoRowBehind(t *testing.T) {
 	tr := newTree(t)
 	change := api.Change{ID: api.CallID{Epoch: 5}}
