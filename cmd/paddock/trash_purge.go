@@ -35,6 +35,12 @@ func purgeTrash(ctx context.Context, given string) error {
 	if given == "" { // a script with an unset variable must not purge its working directory
 		return usagef("PATH is empty")
 	}
+	// The way up from a name that does not exist would lead to more than was meant.
+	if last := strings.LastIndex(given+"/", "/../"); last >= 0 {
+		if _, err := os.Stat(given[:last+len("/..")]); err != nil {
+			return fmt.Errorf("%q: %w", given, errors.Unwrap(err))
+		}
+	}
 	// What the trash holds does not decide where a link leads, or a second run could purge another place than the first.
 	path, _, err := findTrash(ctx, given, func(context.Context, string, bool) (bool, error) { return !strings.HasSuffix(given, "/"), nil })
 	if err != nil {
