@@ -46,7 +46,9 @@ type status struct {
 	CatchingUp    []string          `json:"catching_up"`
 	UsedBytes     uint64            `json:"used_bytes"`
 	CapacityBytes uint64            `json:"capacity_bytes"`
-	Servers       []serverStatus    `json:"servers"`
+	// ReservedBytes of the capacity are kept for files that have called fallocate, with every copy counted.
+	ReservedBytes uint64         `json:"reserved_bytes"`
+	Servers       []serverStatus `json:"servers"`
 	// AtRiskArenas have fewer good copies than they should.
 	AtRiskArenas int `json:"at_risk_arenas"`
 	// The healing that is under way has seen to HealedArenas, and has PendingArenas to go.
@@ -214,7 +216,7 @@ func (c *console) blockServers(ctx context.Context, s *status) (servers []server
 	if err != nil {
 		return nil, err
 	}
-	s.fleet, s.AwaitsRepair = fleet, fleet.Salvaged
+	s.fleet, s.AwaitsRepair, s.ReservedBytes = fleet, fleet.Salvaged, fleet.KeptBytes
 	s.UsedBytes, s.CapacityBytes, s.AtRiskArenas = fleet.UsedBytes, fleet.CapacityBytes, fleet.AtRiskArenas
 	s.HealedArenas, s.PendingArenas, s.heldUp = fleet.HealedArenas, fleet.PendingArenas, fleet.HeldUp
 	for _, b := range fleet.Servers {
@@ -399,7 +401,7 @@ func (c *console) diagnose(s *status, leaderErr error) {
 		report("Healing has seen to %d of %d arenas.", s.HealedArenas, s.HealedArenas+s.PendingArenas)
 	}
 	if s.fleet != nil && s.fleet.NearlyFull {
-		report("The block servers are %d%% full. Delete files, or add a block server.", 100*s.UsedBytes/max(s.CapacityBytes, 1))
+		report("The block servers are %d%% full. Delete files, or add a block server.", 100*(s.UsedBytes+s.ReservedBytes)/max(s.CapacityBytes, 1))
 	}
 	for _, kept := range listCredentials(c.config) {
 		if left := time.Until(kept.Expires); left < credential.WarningPeriod && !isNotedAsRevoked(c.config, kept) {

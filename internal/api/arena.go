@@ -31,6 +31,8 @@ type TakeArenaRequest struct {
 	Epoch paddock.Epoch
 	// Avoid has the addresses of block servers that lately failed this writer, or kept it waiting.
 	Avoid []string
+	// InKeptRoom asks for an arena for bytes that files have reserved. It comes with no credit.
+	InKeptRoom bool
 }
 
 // A TakeArenaReply lets the epoch append from Start up to End.

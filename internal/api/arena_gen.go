@@ -411,8 +411,8 @@ func (z *TakeArenaReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TakeArenaRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -422,6 +422,7 @@ func (z *TakeArenaRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Avoid {
 		o = msgp.AppendString(o, z.Avoid[za0001])
 	}
+	o = msgp.AppendBool(o, z.InKeptRoom)
 	return
 }
 
@@ -467,6 +468,14 @@ func (z *TakeArenaRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.InKeptRoom, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InKeptRoom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -485,5 +494,6 @@ func (z *TakeArenaRequest) Msgsize() (s int) {
 	for za0001 := range z.Avoid {
 		s += msgp.StringPrefixSize + len(z.Avoid[za0001])
 	}
+	s += msgp.BoolSize
 	return
 }

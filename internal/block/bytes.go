@@ -96,25 +96,22 @@ func roundUp(n, unit uint64) uint64 { return (n + unit - 1) / unit * unit }
 
 // append writes bytes that were never written before, and returns once they are durable. It may use data's spare capacity.
 func (v *volume) append(arena paddock.ArenaID, r Range, data []byte) error {
-	return v.appendLeaving(0, arena, r, data, false)
+	return v.appendWithin(func() uint64 { return v.freeBytes(0) }, arena, r, data, false)
 }
 
 // appendBesideReserve is append for a writer that must leave compaction its room.
 func (v *volume) appendBesideReserve(arena paddock.ArenaID, r Range, data []byte, onCredit bool) error {
-	v.mu.Lock()
-	reserve := v.reserveBytes()
-	v.mu.Unlock()
-	return v.appendLeaving(reserve, arena, r, data, onCredit)
+	return v.appendWithin(func() uint64 { return v.unkeptBytes(v.reserveBytes()) }, arena, r, data, onCredit)
 }
 
-func (v *volume) appendLeaving(reserve uint64, arena paddock.ArenaID, r Range, data []byte, onCredit bool) error {
+// appendWithin calls free under the lock, to learn how much room the writer may have.
+func (v *volume) appendWithin(free func() uint64, arena paddock.ArenaID, r Range, data []byte, onCredit bool) error {
 	claimed := wholePages(r)
 	v.mu.Lock()
 	h, padded := v.claim(arena, claimed), claimed
 	if h.held.overlaps(claimed) || h.dead.overlaps(claimed) { // a backup may have pinned what is dead
 		padded = r
 	}
-	free := func() uint64 { return v.freeBytes(reserve) }
 	if onCredit && v.spendCredit(arena, roundUp(r.Length(), pageBytes)) {
 		free = func() uint64 { return v.unfilledBytes(0) } // the host may have given the room to a neighbour
 	}
@@ -156,7 +153,7 @@ func (v *volume) restore(arena paddock.ArenaID, version uint64, ranges []Range, 
 	var spans []span
 	err := fmt.Errorf("arena %d was dropped here: %w", arena, paddock.ErrGone)
 	if h.version >= version {
-		spans, err = v.place(arena, h, func() uint64 { return v.freeBytes(0) }, ranges...)
+		spans, err = v.place(arena, h, func() uint64 { return v.unkeptBytes(0) }, ranges...)
 	}
 	v.mu.Unlock()
 

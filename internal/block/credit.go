@@ -84,7 +84,7 @@ func (v *volume) topUpCredit(arena paddock.ArenaID) *Credit {
 	if c == nil || c.waived {
 		return &Credit{}
 	}
-	budget := (v.freeBytes(v.reserveBytes()) + v.credits.setAsideBytes) / creditShare
+	budget := (v.unkeptBytes(v.reserveBytes()) + v.credits.setAsideBytes) / creditShare
 	others := v.credits.setAsideBytes - v.costOf(c.left)
 	share := min(budget/uint64(len(v.credits.byArena)+1), budget-min(budget, others+v.creditSlack()), MaxCreditBytes)
 	v.setCredit(c, max(c.left, share/pageBytes*pageBytes))

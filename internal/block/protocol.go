@@ -13,6 +13,7 @@ import (
 //msgp:vartuple DiscardRequest ArenaRanges DiscardReply DropRequest ListRequest ListReply Listed SurveyRequest SurveyReply
 //msgp:vartuple FetchReply MergeRequest MergeReply VerifyRequest VerifyReply MendRequest MendReply SurveyPageRequest SurveyPageReply
 //msgp:tuple Range
+//msgp:replace Purpose with:int
 
 // ArenaBytes is the length of every arena. Only what is written takes up room.
 const ArenaBytes = 256 << 20
@@ -79,6 +80,8 @@ type WriteRequest struct {
 	Sums []uint32
 	// OnCredit has the tenure's credit pay for the piece, in whole pages.
 	OnCredit bool
+	// InKeptRoom lets it take the room that is Kept, since its file has reserved that.
+	InKeptRoom bool
 
 	wire.Buffer `msg:"-"`
 }
@@ -151,6 +154,8 @@ type Description struct {
 	Tally, FirstTally uint64
 	// MountRoot is the directory of its filesystem that shows at MountPoint. It is "/" unless that is a bind mount.
 	MountRoot string
+	// Kept is free beyond FreeBytes.
+	Kept Kept
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.
@@ -162,6 +167,8 @@ type OpenRequest struct {
 	Start  uint64
 	// WithCredit sets room aside, for a writer that accepts bytes before it sends them.
 	WithCredit bool
+	// Purpose says which room its writer may take.
+	Purpose Purpose
 }
 
 // A CloseRequest ends a tenure, even one whose Open has yet to arrive.

@@ -269,8 +269,8 @@ func (z Credit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Boot)
 	o = msgp.AppendUint64(o, z.Disk)
@@ -299,6 +299,11 @@ func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Tally)
 	o = msgp.AppendUint64(o, z.FirstTally)
 	o = msgp.AppendString(o, z.MountRoot)
+	o, err = z.Kept.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Kept")
+		return
+	}
 	return
 }
 
@@ -471,6 +476,14 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Kept.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kept")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -485,7 +498,7 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Description) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Marks.Msgsize() + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Path) + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.MountRoot)
+	s = 3 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Marks.Msgsize() + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Path) + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.MountRoot) + z.Kept.Msgsize()
 	return
 }
 
@@ -1456,8 +1469,8 @@ func (z *MergeRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OpenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Boot)
 	o, err = z.Arena.MarshalMsg(o)
 	if err != nil {
@@ -1472,6 +1485,7 @@ func (z *OpenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendBool(o, z.WithCredit)
+	o = msgp.AppendInt(o, int(z.Purpose))
 	return
 }
 
@@ -1532,6 +1546,18 @@ func (z *OpenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 int
+			zb0002, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Purpose")
+				return
+			}
+			z.Purpose = Purpose(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1546,7 +1572,7 @@ func (z *OpenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OpenRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Arena.Msgsize() + z.Token.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + z.Arena.Msgsize() + z.Token.Msgsize() + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint64Size + msgp.BoolSize + msgp.IntSize
 	return
 }
 
@@ -2420,8 +2446,8 @@ func (z *Waiver) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Arena.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Arena")
@@ -2439,6 +2465,7 @@ func (z *WriteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, z.Sums[za0001])
 	}
 	o = msgp.AppendBool(o, z.OnCredit)
+	o = msgp.AppendBool(o, z.InKeptRoom)
 	return
 }
 
@@ -2527,6 +2554,14 @@ func (z *WriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.InKeptRoom, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InKeptRoom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2541,6 +2576,6 @@ func (z *WriteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteRequest) Msgsize() (s int) {
-	s = 1 + z.Arena.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Sums) * (msgp.Uint32Size)) + msgp.BoolSize
+	s = 1 + z.Arena.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Sums) * (msgp.Uint32Size)) + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -8,10 +8,12 @@ const (
 	ForWrites Purpose = iota
 	// ForFiles adds the room that is set aside as credit, which files get through whichever mount.
 	ForFiles
-	// ForCompaction adds to ForWrites the part of a device that mounts must leave.
+	// ForCompaction adds to ForWrites the part of a device that mounts must leave, and the kept room, since it gives back more than it takes.
 	ForCompaction
 	// ForCopies is what can be moved to the server, and leave it able to take writes.
 	ForCopies
+	// ForReservations adds to ForWrites the room that is kept for files that have reserved it.
+	ForReservations
 )
 
 // Room returns how many bytes the server can take for the purpose.
@@ -20,7 +22,9 @@ func (d *Description) Room(purpose Purpose) uint64 {
 	case ForFiles:
 		return d.FreeBytes + d.CreditBytes
 	case ForCompaction:
-		return d.FreeBytes + d.ReserveBytes
+		return d.FreeBytes + d.ReserveBytes + d.Kept.Bytes
+	case ForReservations:
+		return d.FreeBytes + d.Kept.Bytes
 	case ForCopies:
 		needed := min(2*ArenaBytes, d.CapacityBytes()/8)
 		if d.FreeBytes < needed {
@@ -33,5 +37,16 @@ func (d *Description) Room(purpose Purpose) uint64 {
 // Fits reports whether the server can take so many bytes for the purpose. It is the only test of whether one is full.
 func (d *Description) Fits(purpose Purpose, bytes uint64) bool { return d.Room(purpose) >= bytes }
 
+// Exhaust makes the description say what a refusal for the purpose has shown.
+func (d *Description) Exhaust(purpose Purpose) {
+	d.FreeBytes = 0
+	switch purpose {
+	case ForCompaction:
+		d.ReserveBytes, d.Kept.Bytes = 0, 0
+	case ForReservations:
+		d.Kept.Bytes = 0
+	}
+}
+
 // CapacityBytes returns what the server would hold if it were full.
-func (d *Description) CapacityBytes() uint64 { return d.UsedBytes + d.Room(ForFiles) }
+func (d *Description) CapacityBytes() uint64 { return d.UsedBytes + d.Kept.Bytes + d.Room(ForFiles) }

@@ -159,6 +159,7 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 	Read.Handle(w, s.read)
 	Waive.Handle(w, s.waive)
 	Describe.Handle(w, s.describe)
+	Keep.Handle(w, s.keep)
 	Open.Handle(w, s.open)
 	Close.Handle(w, s.close)
 	Discard.Handle(w, s.discard)
@@ -232,6 +233,8 @@ func (s *server) write(ctx context.Context, request *WriteRequest) (*Credit, err
 	defer s.gate.leave(door)
 	if MayUseReserve(wire.PeerOf(ctx)) {
 		err = s.volume.append(request.Arena, r, request.Data)
+	} else if request.InKeptRoom {
+		err = s.volume.appendWithin(s.volume.uncreditedBytes, request.Arena, r, request.Data, false)
 	} else {
 		err = s.volume.appendBesideReserve(request.Arena, r, request.Data, request.OnCredit)
 	}
@@ -302,7 +305,7 @@ func (s *server) open(_ context.Context, request *OpenRequest) (*Credit, error) 
 	if err := s.volume.measureFree(); err != nil {
 		return nil, err
 	}
-	if !s.volume.describe().Fits(ForCompaction, MinFreeBytes) {
+	if !s.volume.describe().Fits(request.Purpose, MinFreeBytes) {
 		return nil, errFull
 	}
 	if err := s.gate.open(request); err != nil || !request.WithCredit {

@@ -64,16 +64,17 @@ type volume struct {
 	rewriteAt     int       // the length of chain that calls for a rewrite
 	restsUntil    time.Time // before which drops do not call for one
 
-	diskFree     uint64
-	quota        quota
-	credits      credits
-	capacity     uint64    // in chunks: those of the disk's Size, or fewer if its host could not hold them
-	writingBytes uint64    // admitted, and not yet synced
-	progressAt   time.Time // when writing last began or a sync last ended
-	writtenAt    time.Time // when a mount last wrote
-	agedAt       time.Time // when the tally was last raised for its own sake
-	owed         int       // the writes and syncs under way, whoever asked for them
-	owedSince    time.Time // when the first of those began or a sync last ended
+	diskFree              uint64
+	quota                 quota
+	credits               credits
+	keepSerial, keepBytes uint64    // see Kept
+	capacity              uint64    // in chunks: those of the disk's Size, or fewer if its host could not hold them
+	writingBytes          uint64    // admitted, and not yet synced
+	progressAt            time.Time // when writing last began or a sync last ended
+	writtenAt             time.Time // when a mount last wrote
+	agedAt                time.Time // when the tally was last raised for its own sake
+	owed                  int       // the writes and syncs under way, whoever asked for them
+	owedSince             time.Time // when the first of those began or a sync last ended
 }
 
 // openVolume reads the disk's journal, and starts the goroutines that close ends.
@@ -274,10 +275,11 @@ func (v *volume) measureFree() error {
 func (v *volume) describe() *Description {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	free := v.freeBytes(v.reserveBytes())
 	return &Description{
-		Disk: v.diskID, Tally: v.tally, Backup: v.pin.backup, UsedBytes: v.heldBytes, FreeBytes: free, ReserveBytes: v.freeBytes(0) - free,
+		Disk: v.diskID, Tally: v.tally, Backup: v.pin.backup, UsedBytes: v.heldBytes,
+		FreeBytes: v.unkeptBytes(v.reserveBytes()), ReserveBytes: v.freeBytes(0) - v.freeBytes(v.reserveBytes()),
 		CreditBytes: min(v.credits.setAsideBytes, v.unfilledBytes(v.reserveBytes())),
+		Kept:        v.kept(),
 		PinnedBytes: v.pin.deadBytes,
 		Stalled:     v.isStalled(),
 	}

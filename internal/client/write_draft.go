@@ -62,7 +62,8 @@ type draft struct {
 	// endedCopies has, by thread, the Stepwise calls that have been ended and may not have returned.
 	endedCopies map[uint32]step
 
-	room data.Reservation // for the tail, and for the part that is being copied; see write_room.go
+	room     data.Reservation // for the tail, and for the part that is being copied; see write_room.go
+	reserved reservedRun
 
 	intent  intent
 	handles []*Handle // that have not been released

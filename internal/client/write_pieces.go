@@ -151,10 +151,13 @@ func (d *draft) send(p *piece) {
 // store puts a closed piece on the block servers, and gives back its memory.
 func (d *draft) store(p *piece) {
 	c := d.file.client
+	d.file.mu.Lock()
+	start := p.start
+	d.file.mu.Unlock()
 	try := func() (api.Write, error) {
 		ctx, cancel := c.patiently(d.life.lease.Context())
 		defer cancel()
-		return d.life.writer.StoreReserved(ctx, p.bytes, &p.room)
+		return d.storeAt(ctx, start, p.bytes, &p.room)
 	}
 	write, err := try()
 	for err != nil && d.persists(err) {

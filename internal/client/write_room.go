@@ -63,6 +63,11 @@ func (d *draft) admit(ctx context.Context, part *Part) (admission, error) {
 	if mayBuffer {
 		return admission{room: room}, nil
 	}
+	if reserved, err := d.mayBufferReserved(ctx, part); reserved {
+		return admission{room: data.KeptRoom()}, nil
+	} else if err != nil {
+		return admission{}, err
+	}
 	stored, err := d.writeThrough(ctx, part)
 	if err != nil && ctx.Err() != nil {
 		err = gaveUp(ctx)
@@ -133,6 +138,10 @@ func (d *draft) cutAfter(last *Call) bool {
 func (d *draft) adopt(admitted admission) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
+	if admitted.room.IsKept() != d.room.IsKept() { // a piece takes one kind of room
+		d.send(d.closeTail())
+		d.releaseRoom()
+	}
 	switch {
 	case admitted.room != data.Reservation{}:
 		d.releaseRoom()
@@ -183,7 +192,7 @@ func (d *draft) writeThrough(ctx context.Context, part *Part) (pieces []*piece, 
 		pieces, start = append(pieces, p), p.end()
 		stores.Go(func() error {
 			defer close(p.stored)
-			write, err := d.life.writer.Store(ctx, bytes)
+			write, err := d.storeAt(ctx, p.start, bytes, &data.Reservation{})
 			if err == nil {
 				p.write = &write
 			}

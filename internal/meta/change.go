@@ -31,6 +31,7 @@ type rule[Reply any] func(*namespace.Call) (*Reply, error)
 // second transaction, which either shuts the straggler out or finds its receipt.
 //
 // A rule with too much to do takes several transactions, and keeps its place in the receipt.
+// One that needs room on the block servers is run again once they keep it.
 //
 // A call that its mount has given up must not take effect later. So an attempt that was held up, on its
 // way or here, is refused, and a withdrawal stores a receipt at once, even between two steps.
@@ -48,10 +49,18 @@ func change[Reply any](ctx context.Context, f *files, home paddock.Partition, re
 		deadline = a.id.Deadline(arrived)
 	}
 	lasting := wire.Lasting(ctx)
+	var room roomSeeker
 	for {
 		err := f.store.Update(store.WithDeadline(store.WithOrigin(ctx, uint64(a.id.Epoch)), deadline), home, a.transact)
 		refusal, refused := errors.AsType[syscall.Errno](a.verdict)
+		wanted, needsRoom := errors.AsType[namespace.RoomError](err)
 		switch {
+		case needsRoom:
+			if err := room.seek(ctx, f.store.Router(), home, wanted); errors.Is(err, syscall.ENOSPC) {
+				a.refusal, deadline = syscall.ENOSPC, time.Time{} // a refusal is right however late it comes
+			} else if err != nil {
+				return nil, err
+			}
 		case err == store.ErrExpired && a.resumed:
 			deadline = time.Time{} // the call took effect with its first step
 		case err == store.ErrExpired:

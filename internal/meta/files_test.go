@@ -235,6 +235,10 @@ func TestACallThatFinishesAnothersCutHasNoPlaceToResumeFrom(t *testing.T) {
 		m := s.mount(wire.Peer{})
 		file := m.made(creation(m.next(), "f"))
 		s.put(schema.InodeKey(file), &schema.Inode{Mode: syscall.S_IFREG | 0o644, Size: 10, Cut: &schema.Cut{From: 5, To: 10}})
+		s.expect("keeping room", s.store.Update(s.Context(), paddock.Control, func(tx kv.Tx) error {
+			schema.KeptFor(file.Partition()).Set(tx, paddock.Control, 1<<20)
+			return nil
+		}), nil)
 		request := api.AllocateRequest{Change: m.next(), Inode: file, Mode: unix.FALLOC_FL_ZERO_RANGE, Length: 20}
 		a := &attempt[api.Attr]{home: file.Partition(), id: request.ID, run: func(c *namespace.Call) (*api.Attr, error) { return c.Allocate(&request) }}
 		s.expect("the first step", s.store.Update(s.Context(), a.home, a.transact), nil)

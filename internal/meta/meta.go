@@ -154,5 +154,6 @@ func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) 
 	traffic.ServePaths(server, s)
 	arbiter := delegation.NewArbiter(server, s, holders, cfg.Lease)
 	s.WhileLeading(arbiter.Lead)
+	serveReservations(server, s)
 	serveFiles(server, s, holders, arenas, arbiter, api.Caller{UID: cfg.RootUID, GID: cfg.RootGID}, cfg.Seed)
 }

@@ -33,7 +33,8 @@ Quotas can use the same step: `draft.admit` is the one place where bytes are ref
 
 ## What it does not do
 
-- Credit is not `fallocate`d. That would cost a server up to 32 MiB of allocation for each tenure, against a neighbour that a dedicated disk does not have.
+- It does not serve `fallocate`, which has [reservations](reservations.md).
+- Credit is not `fallocate`d on the host. That would cost a server up to 32 MiB of allocation for each tenure, against a neighbour that a dedicated disk does not have.
 - Buffering on trust can still end in `ENOSPC` at `close` (`cases/store/full-disk-publish-through-an-outage`). Only blocking such a `write` through the outage would prevent that. The mount refuses to rename the file instead, which saves the version that it would replace. That does not cover a rename of its directory, or one on another node.
 - Stores through a map have no call that could fail.
 - It was not measured on 800 mounts. One test fills a disk beside 800 credits.

@@ -15,11 +15,12 @@ const arenaTimeout = 500 * time.Millisecond
 type Reservation struct {
 	tenure *tenure
 	bytes  uint64
+	kept   bool // see KeptRoom
 }
 
 // Split takes the room for a piece out of r, or as much as r has.
 func (r *Reservation) Split(length int) Reservation {
-	part := Reservation{r.tenure, min(r.bytes, schema.AlignToPage(uint64(length)))}
+	part := Reservation{r.tenure, min(r.bytes, schema.AlignToPage(uint64(length))), r.kept}
 	r.bytes -= part.bytes
 	return part
 }
@@ -55,7 +56,7 @@ func (w *Writer) reserve(length int) Reservation {
 		if bytes := schema.AlignToPage(uint64(length)); !t.retired && t.credit() >= bytes {
 			t.reserved += bytes
 			t.usedAt = time.Now()
-			return Reservation{t, bytes}
+			return Reservation{tenure: t, bytes: bytes}
 		}
 	}
 	return Reservation{}
@@ -63,7 +64,7 @@ func (w *Writer) reserve(length int) Reservation {
 
 // awaitedArena asks for an arena if the writer has none open, and otherwise returns nil.
 func (w *Writer) awaitedArena() *taking {
-	if slices.ContainsFunc(w.tenures, func(t *tenure) bool { return !t.retired }) {
+	if slices.ContainsFunc(w.tenures, func(t *tenure) bool { return !t.retired && !t.kept }) {
 		return nil
 	}
 	if w.next.wantedAt.IsZero() {
@@ -95,9 +96,9 @@ func (w *Writer) release(r Reservation) {
 
 // redeem ends a reservation, and returns the tenure for its piece, or nil. That is the
 // usual choice if its credit pays for the piece, and otherwise the one that has kept room for it.
-func (w *Writer) redeem(r Reservation, length int) *tenure {
+func (w *Writer) redeem(r Reservation, length int, kept bool) *tenure {
 	w.release(r)
-	t := w.choose(length)
+	t := w.choose(length, kept)
 	if (t == nil || t.credit() < uint64(length)) && r.bytes >= uint64(length) && !r.tenure.failed {
 		return r.tenure
 	}

@@ -35,6 +35,7 @@ type tenure struct {
 	unsettled int    // pieces that may yet be published
 	retired   bool   // it takes no more pieces, but for those that it has reserved room for
 	failed    bool   // nor those, since a server of it has failed
+	kept      bool   // it takes the pieces that may have kept room, and no others
 
 	spent, reserved uint64 // of CreditBytes
 	usedAt          time.Time
@@ -61,10 +62,10 @@ func (t *tenure) place(request *block.WriteRequest) {
 }
 
 // choose returns the oldest tenure that is not busy, or else the least busy, or nil.
-func (w *Writer) choose(length int) (best *tenure) {
+func (w *Writer) choose(length int, kept bool) (best *tenure) {
 	for _, t := range w.tenures {
 		switch {
-		case t.retired:
+		case t.retired || t.kept != kept:
 		case t.room() < uint64(length):
 			w.retire(t)
 		case best == nil || best.sending >= schema.MaxPieceBytes && t.sending < best.sending:
@@ -78,7 +79,7 @@ func (w *Writer) choose(length int) (best *tenure) {
 func (w *Writer) shortOfRoom() bool {
 	open := 0
 	for _, t := range w.tenures {
-		if t.retired {
+		if t.retired || t.kept {
 			continue
 		}
 		if open++; t.sending < busyBytes && t.room() > (t.End-t.Start)/8 {
@@ -137,6 +138,7 @@ func (w *Writer) retireOldTenures() {
 type taking struct {
 	done chan struct{}
 	err  error
+	kept bool // as in a tenure
 	// wantedAt is when Reserve first waited for it. The writer's lock guards its setting.
 	wantedAt time.Time
 }
@@ -147,20 +149,22 @@ func newTaking() *taking { return &taking{done: make(chan struct{})} }
 func (w *Writer) takeArenas() {
 	for w.wantRoom.Await(w.ctx) {
 		w.mu.Lock()
-		wanted := w.shortOfRoom()
+		kept := w.wantsKept
+		wanted := kept || w.shortOfRoom()
 		w.mu.Unlock()
 		if !wanted {
 			continue
 		}
-		reply, err := w.takeArena()
+		reply, err := w.takeArena(kept)
 		w.mu.Lock()
+		w.wantsKept = w.wantsKept && !kept
 		if err == nil && reply.Token > w.forsworn {
-			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), usedAt: time.Now(), cursor: schema.AlignToPage(reply.Start)})
+			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), usedAt: time.Now(), cursor: schema.AlignToPage(reply.Start), kept: kept})
 		}
 		finished := w.next
 		w.next = newTaking()
 		w.mu.Unlock()
-		finished.err = err
+		finished.err, finished.kept = err, kept
 		close(finished.done)
 		if err != nil {
 			wait.For(w.ctx, retryPause)
@@ -168,9 +172,9 @@ func (w *Writer) takeArenas() {
 	}
 }
 
-func (w *Writer) takeArena() (*api.TakeArenaReply, error) {
+func (w *Writer) takeArena(kept bool) (*api.TakeArenaReply, error) {
 	w.mu.Lock()
-	request := &api.TakeArenaRequest{Epoch: w.lease.Epoch(), Avoid: w.suspects.list()}
+	request := &api.TakeArenaRequest{Epoch: w.lease.Epoch(), Avoid: w.suspects.list(), InKeptRoom: kept}
 	if len(request.Avoid) == 0 { // a late server is better than a silent one, and the leader could not tell them apart
 		request.Avoid = w.laggards.shunned()
 	}

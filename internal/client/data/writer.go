@@ -63,19 +63,24 @@ type Writer struct {
 	wantRoom   wait.Bell
 	maySeal    wait.Bell
 	congestion *congestion
+	// keptTurn holds a value during StoreKept, and guards the times of the first and last in a run of its refusals.
+	keptTurn                      chan struct{}
+	keptShortSince, keptRefusedAt time.Time
 
 	mu       sync.Mutex
 	tenures  []*tenure     // not yet sealed, in the order of their tokens
 	next     *taking       // the coming request for an arena
 	forsworn paddock.Token // a tenure up to this one that arrives late is not used, since it may be sealed
-	suspects suspects
-	laggards laggards
-	usual    time.Duration // a moving mean of how long a piece takes
+	// wantsKept says that a piece waits for a tenure in kept room.
+	wantsKept bool
+	suspects  suspects
+	laggards  laggards
+	usual     time.Duration // a moving mean of how long a piece takes
 }
 
 // NewWriter returns a writer that works until the lease's epoch ends. It takes no arena until it needs one.
 func NewWriter(l *lease.Lease, router *route.Router, pool *wire.Pool, log *slog.Logger) *Writer {
-	w := &Writer{lease: l, router: router, pool: pool, log: log, congestion: newCongestion(),
+	w := &Writer{lease: l, router: router, pool: pool, log: log, congestion: newCongestion(), keptTurn: make(chan struct{}, 1),
 		wantRoom: wait.NewBell(), maySeal: wait.NewBell(), next: newTaking(), suspects: suspects{}, laggards: laggards{}}
 	w.ctx, w.cancel = context.WithCancelCause(l.Context())
 	w.running.Go(w.takeArenas)
@@ -98,10 +103,14 @@ func (w *Writer) Store(ctx context.Context, bytes []byte) (api.Write, error) {
 
 // StoreReserved is Store with room that was reserved, which it empties.
 func (w *Writer) StoreReserved(ctx context.Context, bytes []byte, room *Reservation) (api.Write, error) {
+	return w.store(ctx, bytes, room, false)
+}
+
+func (w *Writer) store(ctx context.Context, bytes []byte, room *Reservation, kept bool) (api.Write, error) {
 	sums := schema.Sums(bytes)
 	var culprits, avoided []string
 	for failures, silences, full := 0, 0, 0; ; failures++ {
-		request := &block.WriteRequest{Data: bytes, Sums: sums}
+		request := &block.WriteRequest{Data: bytes, Sums: sums, InKeptRoom: kept}
 		w.congestion.admit(ctx, len(bytes))
 		t, patience, err := w.place(ctx, request, room)
 		if err != nil {
@@ -219,13 +228,16 @@ func (w *Writer) settle(t *tenure) {
 func (w *Writer) place(ctx context.Context, request *block.WriteRequest, room *Reservation) (t *tenure, patience time.Duration, err error) {
 	for {
 		w.mu.Lock()
-		if t = w.redeem(*room, len(request.Data)); t != nil {
+		if t = w.redeem(*room, len(request.Data), request.InKeptRoom); t != nil {
 			t.place(request)
 			patience = max(minPatience, patienceFactor*w.usual)
 		}
 		w.waiveCredit(room.tenure)
 		*room = Reservation{}
-		if w.shortOfRoom() {
+		if request.InKeptRoom {
+			w.wantsKept = t == nil
+		}
+		if w.wantsKept || !request.InKeptRoom && w.shortOfRoom() {
 			w.wantRoom.Ring()
 		}
 		next := w.next
@@ -238,7 +250,7 @@ func (w *Writer) place(ctx context.Context, request *block.WriteRequest, room *R
 		}
 		select {
 		case <-next.done:
-			if next.err != nil {
+			if next.err != nil && next.kept == request.InKeptRoom {
 				return nil, 0, next.err
 			}
 		case <-w.ctx.Done():

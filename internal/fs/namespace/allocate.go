@@ -9,8 +9,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
-// Allocate is fallocate(2). Every write goes to fresh space, so there is none to
-// reserve: allocating only lengthens the file, and zeroing makes a hole.
+// Allocate is fallocate(2). Zeroing makes a hole, and reserves room for it. It may fail with a RoomError.
 func (c *Call) Allocate(r *api.AllocateRequest) (*api.Attr, error) {
 	file, err := loadFile(c.Tx, r.Inode)
 	if err = firstOf(err, checkAllocation(r)); err != nil {
@@ -25,13 +24,18 @@ func (c *Call) Allocate(r *api.AllocateRequest) (*api.Attr, error) {
 	if err := c.markWritten(file); err != nil {
 		return nil, err
 	}
-	end := r.Offset + r.Length
+	span := schema.Span{From: r.Offset, To: r.Offset + r.Length}
+	if r.Mode&unix.FALLOC_FL_PUNCH_HOLE != 0 {
+		file.unreserve(c.Tx, span)
+	} else if err := c.reserve(file, span, r.Mode&unix.FALLOC_FL_ZERO_RANGE != 0); err != nil {
+		return nil, err
+	}
 	if r.Mode&(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_ZERO_RANGE) != 0 {
-		file.Cut = &schema.Cut{From: r.Offset, To: end}
+		file.Cut = &schema.Cut{From: span.From, To: span.To}
 		file.narrowCut(c.Tx)
 	}
 	if r.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 {
-		file.Size = max(file.Size, end)
+		file.Size = max(file.Size, span.To)
 	}
 	return c.endStep(file)
 }

@@ -26,7 +26,9 @@ type file struct {
 
 func newFile(t *testing.T) *file {
 	tr := newTree(t, "d/", "d/f")
-	return &file{tree: tr, id: tr.resolve("d/f"), tail: 1}
+	f := &file{tree: tr, id: tr.resolve("d/f"), tail: 1}
+	f.keepRoom(schema.MaxNumber)
+	return f
 }
 
 func (f *file) store(start uint64, length int) api.Write {

@@ -76,6 +76,9 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 	if r.Unclosed {
 		n.setWriting(c.Tx, r.ID.Epoch, true)
 	}
+	if r.Size <= n.Size {
+		n.unreserve(c.Tx, schema.Span{From: r.Size, To: maxFileBytes})
+	}
 	if r.Size == 0 {
 		n.EmptiedAt = n.Version
 		n.forgetBrokenIntents()

@@ -11,9 +11,13 @@ import (
 
 // Free takes one bounded step in freeing an inode that is listed as Unlinked, and
 // reports whether it is off the list. The caller must know that nobody has it open.
-// An inode that has names, or entries, is listed by mistake and is not freed.
+// An inode that has names, or entries, is listed by mistake and is not freed. One in the trash loses only its reservation.
 func Free(tx kv.Tx, id paddock.Inode) (done bool) {
 	n := node{id, schema.Get[schema.Inode](tx, schema.InodeKey(id))}
+	if n.Inode != nil && n.unlinked() && n.Reserved != nil {
+		n.setReservation(tx, nil)
+		n.save(tx)
+	}
 	if n.Inode != nil && n.unlinked() && !n.InTrash() && !n.hasEntries(tx) {
 		if n.Cut != nil && n.Cut.Into != 0 { // its extents are the trash's
 			n.narrowCut(tx)

@@ -17,7 +17,7 @@ import (
 var forMounts = strings.Fields(`
 	route.GetMap store.GetStatus witness.Confront
 	Join Renew Leave Held TakeArena Seal Locate Space ReportDamage
-	Lookup GetAttr Open Extents List Beneath Make Link Remove Rename SetAttr Publish Allocate HasRoom SetIntent SetRunning
+	Lookup GetAttr Open Extents List Beneath Make Link Remove Rename SetAttr Publish Allocate Reserved HasRoom SetIntent SetRunning
 	GetXattr ListXattrs SetXattr SetLock TestLock Clock Delegate Claim Recalls SetTrash ListTrash Restore Purge
 	grant.Poll grant.Fetch grant.FetchShelf
 	block.Write block.Read block.Waive`)

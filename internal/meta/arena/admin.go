@@ -29,7 +29,7 @@ func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
 	fleet := t.fleet()
 	status := &Status{Copies: t.Copies}
 	all := sumSpace(fleet)
-	status.UsedBytes, status.CapacityBytes = all.UsedBytes, all.CapacityBytes()
+	status.UsedBytes, status.KeptBytes, status.CapacityBytes = all.UsedBytes, all.Kept.Bytes, all.CapacityBytes()
 	status.NearlyFull = !all.Fits(block.ForFiles, all.CapacityBytes()/fleetWarningShare)
 	for _, m := range fleet {
 		m.doubted = m.doubted || !scanned

@@ -51,8 +51,13 @@ func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.Ta
 	if err := t.mayBorrow(ctx, request.Epoch); err != nil {
 		return nil, err
 	}
-	isUpkeep := block.MayUseReserve(wire.PeerOf(ctx))
-	site, err := t.findSite(request.Avoid, isUpkeep)
+	purpose := block.ForWrites
+	if block.MayUseReserve(wire.PeerOf(ctx)) {
+		purpose = block.ForCompaction
+	} else if request.InKeptRoom {
+		purpose = block.ForReservations
+	}
+	site, err := t.findSite(request.Avoid, purpose)
 	if errors.Is(err, errSetAside) {
 		err = t.whyNoCredit(ctx)
 	}
@@ -69,7 +74,7 @@ func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.Ta
 	if o.err != nil {
 		return nil, o.err
 	}
-	creditBytes, err := t.open(ctx, o, !isUpkeep)
+	creditBytes, err := t.open(ctx, o, purpose)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %v", paddock.ErrBusy, err)
 	}
@@ -105,7 +110,7 @@ func (t *term) mayBorrow(ctx context.Context, e paddock.Epoch) error {
 }
 
 // open marks a server that fails, so that the caller's next try goes elsewhere.
-func (t *term) open(ctx context.Context, o *order, withCredit bool) (creditBytes uint64, err error) {
+func (t *term) open(ctx context.Context, o *order, purpose block.Purpose) (creditBytes uint64, err error) {
 	opening, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	credits := make([]uint64, len(o.site.servers))
@@ -116,7 +121,8 @@ func (t *term) open(ctx context.Context, o *order, withCredit bool) (creditBytes
 			}
 		})
 		credit, err := block.Open.Call(opening, t.client(server), &block.OpenRequest{
-			Boot: server.said.Boot, Arena: o.tenure.Arena, Token: o.token, Holder: wire.PeerOf(ctx).Name, Start: o.tenure.Start, WithCredit: withCredit,
+			Boot: server.said.Boot, Arena: o.tenure.Arena, Token: o.token, Holder: wire.PeerOf(ctx).Name, Start: o.tenure.Start,
+			WithCredit: purpose == block.ForWrites, Purpose: purpose,
 		})
 		if err == nil {
 			credits[i] = credit.Bytes
@@ -126,7 +132,7 @@ func (t *term) open(ctx context.Context, o *order, withCredit bool) (creditBytes
 		}
 		t.change(server.name, func(m *member) {
 			if errors.Is(err, syscall.ENOSPC) {
-				m.said.FreeBytes, m.said.ReserveBytes = 0, 0
+				m.said.Exhaust(purpose)
 				return
 			}
 			before := *m
@@ -165,22 +171,13 @@ func (t *term) lendLoop() {
 	}
 }
 
-func (t *term) nextOrders() (orders []*order) {
+func (t *term) nextOrders() []*order {
 	select {
 	case o := <-t.orders:
-		orders = append(orders, o)
+		return withWaiting(o, t.orders)
 	case <-t.ctx.Done():
 		return nil
 	}
-	for len(orders) < maxOrders {
-		select {
-		case o := <-t.orders:
-			orders = append(orders, o)
-		default:
-			return orders
-		}
-	}
-	return orders
 }
 
 func (s site) names() (names []string) {

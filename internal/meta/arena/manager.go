@@ -88,6 +88,7 @@ func New(config Config) *Manager {
 	handle(m, api.TakeArena, (*term).take)
 	handle(m, api.Seal, (*term).seal)
 	handle(m, api.Locate, (*term).locate)
+	handle(m, api.KeepRoom, (*term).keepRoom)
 	handle(m, api.Space, (*term).space)
 	handle(m, api.ReportDamage, (*term).mend)
 	handle(m, block.Register, (*term).register)
@@ -124,6 +125,7 @@ type term struct {
 	restored uint64
 	// rollbacks are those that are known to be stored.
 	rollbacks sync.Map
+	keeper    *keeper
 	lowSpace  atomic.Pointer[spaceVerdict]
 	// recalledAt is when writers were last asked for their credit.
 	recalledAt atomic.Pointer[time.Time]
@@ -146,14 +148,16 @@ func (m *Manager) lead(ctx context.Context) {
 	t := &term{
 		Manager: m, ctx: ctx, orders: make(chan *order), reloading: make(chan struct{}, 1),
 		healer:  healer{wanted: wait.NewBell(), scanned: make(chan struct{})},
+		keeper:  newKeeper(m.Store.Partitions()),
 		random:  rand.New(rand.NewPCG(m.Seed, uint64(time.Now().UnixNano()))),
 		members: map[string]*member{}, settling: map[paddock.Epoch]bool{},
 	}
-	for (t.view(ctx, t.readRestored) != nil || t.reload(ctx) != nil) && wait.For(ctx, retryPause) {
+	for (t.view(ctx, t.readRestored) != nil || t.view(ctx, t.keeper.read) != nil || t.reload(ctx) != nil) && wait.For(ctx, retryPause) {
 	}
 	m.term.Store(t)
 	t.mu.Lock()
 	t.spawn(t.lendLoop)
+	t.spawn(t.keepLoop)
 	t.spawn(t.reviewLoop)
 	t.spawn(t.healLoop)
 	t.spawn(t.reachLoop)

@@ -67,17 +67,20 @@ type site struct {
 	servers []member
 }
 
-// findSite prefers a spare. It uses servers that the writer would avoid, or that have only their reserve, only if there are no others.
-func (t *term) findSite(avoid []string, mayUseReserve bool) (site, error) {
+// findSite prefers a spare. It uses servers that the writer would avoid, or that have room only for this purpose, only if there are no others.
+func (t *term) findSite(avoid []string, purpose block.Purpose) (site, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	avoid = t.withNeighbours(avoid)
+	if err := t.checkKeeping(); err != nil {
+		return site{}, err
+	}
 	arena, servers := t.siteAmong(avoid, taking(block.ForWrites))
-	if len(servers) < t.Copies && mayUseReserve {
-		arena, servers = t.siteAmong(avoid, taking(block.ForCompaction))
+	if len(servers) < t.Copies && purpose != block.ForWrites {
+		arena, servers = t.siteAmong(avoid, taking(purpose))
 	}
 	if len(servers) < t.Copies {
-		return site{}, t.whyNoSite()
+		return site{}, t.whyNoSite(purpose)
 	}
 	s := site{arena: arena}
 	for _, m := range servers {
@@ -117,14 +120,17 @@ func (t *term) siteAmong(avoid []string, fit func(member) bool) (paddock.ArenaID
 }
 
 // whyNoSite says ENOSPC, which a writer takes as final, only if the return of the servers that are down, or of credit, would not help.
-func (t *term) whyNoSite() error {
+func (t *term) whyNoSite(purpose block.Purpose) error {
+	if purpose == block.ForCompaction {
+		purpose = block.ForWrites
+	}
 	if up := len(t.choose(t.Copies, nil, member.available)); up < t.Copies {
 		return fmt.Errorf("%d copies need block servers in as many failure domains, and %d are up: %w", t.Copies, up, paddock.ErrBusy)
 	}
-	if len(t.choose(t.Copies, nil, taking(block.ForWrites))) == t.Copies {
+	if len(t.choose(t.Copies, nil, taking(purpose))) == t.Copies {
 		return fmt.Errorf("every block server that has room is on a new or old disk, which lacks what its last one held: %w", paddock.ErrBusy)
 	}
-	if len(t.choose(t.Copies, nil, member.mayReturnWithRoom)) == t.Copies {
+	if len(t.choose(t.Copies, nil, returningWith(purpose))) == t.Copies {
 		return fmt.Errorf("a block server that has room is down: %w", paddock.ErrBusy)
 	}
 	if len(t.choose(t.Copies, nil, taking(block.ForFiles))) == t.Copies {

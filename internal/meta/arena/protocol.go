@@ -52,6 +52,8 @@ type Status struct {
 	FruitlessPasses int `json:"-"`
 	// NearlyFull says that the servers together have little room left.
 	NearlyFull bool `json:"-"`
+	// KeptBytes of the capacity are kept for files that have reserved them.
+	KeptBytes uint64 `json:"kept_bytes,omitempty"`
 }
 
 // A ServerStatus describes one block server.

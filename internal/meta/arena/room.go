@@ -24,10 +24,12 @@ func taking(purpose block.Purpose) func(member) bool {
 	return func(m member) bool { return m.takes(purpose) }
 }
 
-// mayReturnWithRoom reports whether the server takes writes, or for all that is known will when it returns.
-func (m member) mayReturnWithRoom() bool {
-	m.up = !m.lost()
-	return m.available() && m.unheard() || m.takes(block.ForWrites)
+// returningWith returns a test of whether a server takes an arena for the purpose, or for all that is known will when it returns.
+func returningWith(purpose block.Purpose) func(member) bool {
+	return func(m member) bool {
+		m.up = !m.lost()
+		return m.available() && m.unheard() || m.takes(purpose)
+	}
 }
 
 // unheard reports whether the server has never answered this leader, so that its room is unknown.

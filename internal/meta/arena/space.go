@@ -20,7 +20,8 @@ const (
 
 func (t *term) space(context.Context, *wire.Empty) (*api.SpaceReply, error) {
 	fleet := slices.DeleteFunc(t.fleet(), member.lost)
-	usedBytes := sumSpace(fleet).UsedBytes
+	all := sumSpace(fleet)
+	usedBytes := all.UsedBytes + min(all.Kept.Bytes, uint64(t.Copies)*t.keeper.totalBytes.Load())
 	freeBytes := uint64(t.Copies) * usableBytes(fleet, t.Copies, member.unfilled)
 	return &api.SpaceReply{UsedBytes: usedBytes, CapacityBytes: usedBytes + freeBytes, Copies: t.Copies}, nil
 }
@@ -34,6 +35,7 @@ func sumSpace(fleet []member) (all block.Description) {
 		all.UsedBytes += m.said.UsedBytes
 		if m.record.State == schema.Active {
 			all.FreeBytes += m.unfilled()
+			all.Kept.Bytes += m.said.Kept.Bytes
 		}
 	}
 	return all

@@ -1,0 +1,37 @@
+package block
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/paddockfs/paddock"
+)
+
+func TestKeptRoomGoesOnlyToWritesThatAskForIt(t *testing.T) {
+	inRack(t, func(r *rack) {
+		n := r.fresh("block1")
+		n.open(1, 10)
+		said := n.describe()
+		if kept := must(n, Keep, KeepRequest{Boot: said.Boot, Bytes: 2 * said.FreeBytes}); kept.Bytes != said.FreeBytes {
+			t.Fatalf("it keeps %d of its %d bytes", kept.Bytes, said.FreeBytes)
+		}
+		request := writing(1, 10, rangeAt(0, pageBytes))
+		_, err := Write.Call(n.Context(), n.mount.To(n.name), request)
+		r.expect(err, syscall.ENOSPC)
+		request.InKeptRoom = true
+		_, err = Write.Call(n.Context(), n.mount.To(n.name), request)
+		r.expect(err, nil)
+	})
+}
+
+func TestAKeepThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
+	inRack(t, func(r *rack) {
+		n := r.fresh("block1")
+		late := KeepRequest{Boot: n.describe().Boot}
+		must(n, Keep, KeepRequest{Boot: late.Boot, Bytes: chunkBytes})
+		_, err := try(n, Keep, late)
+		r.expect(err, paddock.ErrBusy)
+		_, err = try(n.losePower(), Keep, late)
+		r.expect(err, paddock.ErrBusy)
+	})
+}

@@ -1,0 +1,93 @@
+package arena
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
+
+// keptSlackBytes is kept on each server beyond its part. A server with less than a piece takes no arena, a tenure's last
+// chunk on a device is partly empty, and a piece that one copy refuses stays on the others until it is swept up.
+const keptSlackBytes = 4 * block.MinFreeBytes
+
+// certainBytes returns how much file data fits in the active servers' room, whichever of them each piece goes to.
+// Writing ends only once all but copies-1 domains are full, and a piece takes one copy at most from each of those.
+func certainBytes(fleet []member, copies int, roomOf func(member) uint64) uint64 {
+	rooms := slices.Sorted(maps.Values(roomByDomain(fleet, roomOf)))
+	if len(rooms) < copies {
+		return 0
+	}
+	filled := rooms[:len(rooms)-copies+1]
+	return max(filled[len(filled)-1], sum(filled)/uint64(copies))
+}
+
+func lessSlack(bytes uint64) uint64 { return bytes - min(bytes, keptSlackBytes) }
+
+// keepable returns the room in which the server can keep reservations now.
+func (m member) keepable() uint64 {
+	if !m.available() {
+		return 0
+	}
+	return lessSlack(m.said.Room(block.ForReservations))
+}
+
+// isAway reports whether the server is down, and still expected back with its room.
+func (m member) isAway() bool { return !m.up && !m.departing() }
+
+// whyNotKeep returns nil if the servers can keep room for so many bytes in all. Like whyNoSite, it says ENOSPC only if waiting would not help.
+func whyNotKeep(fleet []member, copies int, bytes uint64) error {
+	withCredit := func(m member) uint64 {
+		if !m.available() {
+			return 0
+		}
+		return lessSlack(m.said.Room(block.ForReservations) + m.said.CreditBytes)
+	}
+	withAbsent := func(m member) uint64 {
+		if m.isAway() && m.unheard() {
+			return bytes
+		}
+		m.up = m.up || m.isAway()
+		return withCredit(m)
+	}
+	registered := func(member) uint64 { return 1 }
+	switch {
+	case certainBytes(fleet, copies, member.keepable) >= bytes:
+		return nil
+	case certainBytes(fleet, copies, withCredit) >= bytes:
+		return errSetAside
+	case bytes < schema.MaxNumber && certainBytes(fleet, copies, withAbsent) >= bytes || certainBytes(fleet, copies, registered) == 0:
+		return errRoomIsAway
+	}
+	return errNoRoomToKeep
+}
+
+// A keepingPlan says how much room each server is to keep, and whether they have that much.
+type keepingPlan struct {
+	bytes    map[string]uint64
+	suffices bool
+}
+
+// planKeeping has every server keep the same fraction of its room. None can need more than one copy of everything.
+// If that is too little they keep all that they have and are given back, unless the rest is on a server that may return.
+func planKeeping(fleet []member, copies int, totalBytes uint64) keepingPlan {
+	certain := certainBytes(fleet, copies, member.keepable)
+	plan := keepingPlan{map[string]uint64{}, certain >= totalBytes}
+	awaitsServer := slices.ContainsFunc(fleet, member.isAway)
+	for _, m := range fleet {
+		most := totalBytes + keptSlackBytes
+		switch room := m.keepable(); {
+		case totalBytes == 0 || !m.available() || plan.suffices && room == 0:
+		case plan.suffices:
+			part := uint64(math.Ceil(float64(room) * (float64(totalBytes) / float64(certain))))
+			plan.bytes[m.name] = min(part, room, totalBytes) + keptSlackBytes
+		case awaitsServer && m.said.Kept.Serial != 0:
+			plan.bytes[m.name] = min(most, m.said.Kept.WantedBytes)
+		default:
+			plan.bytes[m.name] = most
+		}
+	}
+	return plan
+}

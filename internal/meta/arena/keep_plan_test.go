@@ -1,0 +1,44 @@
+package arena
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestKeptRoomHoldsTheReservationsWhereverEachPieceGoes(t *testing.T) {
+	const piece = 1 << 20
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		copies, fleet := 1+random.IntN(3), make([]member, 3+random.IntN(5))
+		for i := range fleet {
+			m := &fleet[i]
+			m.name, m.up, m.record.Domain = fmt.Sprint(i), true, fmt.Sprint(i%(3+len(fleet)/3))
+			m.said.FreeBytes = piece * random.Uint64N(1+random.Uint64N(200))
+		}
+		certain := certainBytes(fleet, copies, member.keepable)
+		reserved := min(certain, random.Uint64N(1+2*certain)) / piece * piece
+		plan := planKeeping(fleet, copies, reserved)
+		if !plan.suffices || whyNotKeep(fleet, copies, certain+1) == nil {
+			t.Fatalf("%d bytes are certain, and %d got the plan %+v", certain, reserved, plan)
+		}
+		for _, m := range fleet {
+			if plan.bytes[m.name] > m.said.FreeBytes {
+				t.Fatalf("a server with %d bytes is to keep %d", m.said.FreeBytes, plan.bytes[m.name])
+			}
+		}
+		order := random.Perm(len(fleet)) // to fill the same servers first is the worst that writers can do
+		for left := reserved; left > 0; left -= piece {
+			domains := map[string]bool{}
+			for _, i := range order {
+				if m := fleet[i]; len(domains) < copies && !domains[m.record.Domain] && plan.bytes[m.name] >= keptSlackBytes {
+					domains[m.record.Domain] = true
+					plan.bytes[m.name] -= piece
+				}
+			}
+			if len(domains) < copies {
+				t.Fatalf("%d of %d bytes find no room for %d copies", left, reserved, copies)
+			}
+		}
+	}
+}
