@@ -17,6 +17,7 @@ func newBlockCommand() *cobra.Command {
 		domain      string
 		capacity    byteCount
 		rebuildRate = byteCount(block.DefaultMergeBytesPerSecond)
+		verifyRate  = byteCount(block.DefaultVerifyBytesPerSecond)
 	)
 	command := &cobra.Command{
 		Use:   "block --dir DIR --name NAME",
@@ -38,7 +39,7 @@ device, which must be blank the first time. To add a server, issue it a credenti
 				return block.Run(ctx, block.Config{
 					Name: self.Name, Addr: self.Addr, Domain: cmp.Or(domain, self.Domain), Filesystem: s.config.Filesystem,
 					Meta: s.config.MetaAddrs(), Network: network, Disk: disk,
-					CapacityBytes: uint64(capacity), MergeBytesPerSecond: int(rebuildRate),
+					CapacityBytes: uint64(capacity), MergeBytesPerSecond: int(rebuildRate), VerifyBytesPerSecond: int(verifyRate),
 					Log: s.log, Metrics: s.metrics, Prepare: s.prepare,
 				})
 			})
@@ -48,6 +49,7 @@ device, which must be blank the first time. To add a server, issue it a credenti
 	command.Flags().StringVar(&domain, "domain", "", "its failure domain, such as a rack (default its host); copies go to different ones")
 	command.Flags().Var(&capacity, "capacity", "hold no more than this (default all of the disk)")
 	command.Flags().Var(&rebuildRate, "rebuild-rate", "how much to copy from other servers each second, when catching up")
+	command.Flags().Var(&verifyRate, "verify-rate", "how much of its own data to read each second, at most, to find rot")
 	command.AddCommand(newBlockDrainCommand(), newBlockRemoveCommand())
 	return command
 }

@@ -266,6 +266,7 @@ func (v *volume) moveHead(start position) error {
 func (v *volume) restateAll() error {
 	v.mu.Lock()
 	v.log(tallyRecord(v.tally))
+	v.log(record{kind: recordPatrol, arena: v.patrolAt})
 	v.mu.Unlock()
 	for _, arena := range v.arenas() {
 		v.mu.Lock()

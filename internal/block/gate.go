@@ -1,6 +1,7 @@
 package block
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -17,8 +18,9 @@ type gate struct {
 	mu    sync.Mutex
 	doors map[paddock.ArenaID]*door
 	// floor stands in for the doors of dropped arenas: no token up to it can be opened.
-	floor     paddock.Token
-	openCount int
+	floor paddock.Token
+	// openDoors are those whose tenure is open.
+	openDoors map[*door]bool
 }
 
 // A door is the way into one arena.
@@ -61,7 +63,7 @@ func (g *gate) open(request *OpenRequest) error {
 		return fmt.Errorf("arena %d is still held under token %d: %w", request.Arena, d.token, paddock.ErrBadToken)
 	}
 	d.token, d.holder, d.start = request.Token, request.Holder, request.Start
-	g.openCount++
+	g.openDoors[d] = true
 	return nil
 }
 
@@ -95,8 +97,8 @@ func (g *gate) close(arena paddock.ArenaID, token paddock.Token) (drained <-chan
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	d := g.door(arena)
-	if d.isOpen() && d.token <= token {
-		g.openCount--
+	if d.token <= token {
+		delete(g.openDoors, d)
 	}
 	d.closedThrough = max(d.closedThrough, token)
 	if d.token > token {
@@ -113,9 +115,7 @@ func (g *gate) forget(arena paddock.ArenaID) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	d := g.door(arena)
-	if d.isOpen() {
-		g.openCount--
-	}
+	delete(g.openDoors, d)
 	d.closedThrough, d.token = max(d.closedThrough, d.token), 0
 	g.floor = max(g.floor, d.closedThrough)
 	if d.writes == 0 { // otherwise a close must still find them, and wait
@@ -136,7 +136,17 @@ func (g *gate) tenure(arena paddock.ArenaID) (token paddock.Token, start uint64)
 func (g *gate) tenures() int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.openCount
+	return len(g.openDoors)
+}
+
+// oldestToken returns the least that is open, or 0.
+func (g *gate) oldestToken() (oldest paddock.Token) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for d := range g.openDoors {
+		oldest = min(cmp.Or(oldest, d.token), d.token)
+	}
+	return oldest
 }
 
 func (g *gate) newArenasFloor() paddock.Token {

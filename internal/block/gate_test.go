@@ -132,7 +132,7 @@ func TestCloseWaitsForAWriteThatIsStalledOnTheDisk(t *testing.T) {
 }
 
 func TestCloseWaitsForAWriteWhoseArenaHasBeenDropped(t *testing.T) {
-	g := &gate{doors: map[paddock.ArenaID]*door{}}
+	g := &gate{doors: map[paddock.ArenaID]*door{}, openDoors: map[*door]bool{}}
 	if err := g.open(&OpenRequest{Arena: 1, Token: 4, Holder: "mount1"}); err != nil {
 		t.Fatal(err)
 	}

@@ -42,6 +42,7 @@ type holding struct {
 	held, dead bigSet // never overlap
 	heldBytes  uint64
 	chunks     []chunk // by cell
+	sums       sumTable
 
 	// The rest is not stored.
 
@@ -133,6 +134,8 @@ type index struct {
 	drops    int
 	withheld []chunk
 	pin      pin
+	// sumsOf and patrolAt have the arenas of the last recordSumsOf and recordPatrol.
+	sumsOf, patrolAt paddock.ArenaID
 }
 
 // holding returns the arena's copy, which is empty if it is new.
@@ -155,6 +158,17 @@ func (x *index) apply(r record) {
 	case recordPin:
 		x.setPin(uint64(r.arena))
 		return
+	case recordPatrol:
+		x.patrolAt = r.arena
+		return
+	case recordSumsOf:
+		x.sumsOf = r.arena
+		return
+	case recordSum:
+		if h, p := x.holdings[x.sumsOf], (pieceSum{r.a, r.b, uint32(r.arena)}); h != nil && h.held.covers(p.bytes()) {
+			h.sums.put(p)
+		}
+		return
 	}
 	h, bytes := x.holding(r.arena), Range{uint64(r.a), uint64(r.b)}
 	x.heldBytes -= h.heldBytes
@@ -169,6 +183,7 @@ func (x *index) apply(r record) {
 	case recordBury:
 		x.pin.noteDeath(h, bytes)
 		h.dead.add(bytes)
+		h.sums.remove(bytes)
 		h.heldBytes -= h.held.remove(bytes)
 	case recordDrop:
 		x.pin.noteDeath(h, wholeArena)
@@ -183,7 +198,7 @@ func (x *index) apply(r record) {
 // records returns how many are sure to be enough to restate every arena.
 func (x *index) records() (count int) {
 	for _, h := range x.holdings {
-		count += len(h.chunks) + h.dead.count + h.held.count
+		count += len(h.chunks) + h.dead.count + h.held.count + h.sums.count + min(h.sums.count, 1)
 	}
 	return count
 }
@@ -204,6 +219,12 @@ func (x *index) restate(arena paddock.ArenaID) (records []record) {
 	}
 	for r := range h.held.parts(wholeArena) {
 		records = append(records, rangeRecord(recordHold, arena, r))
+	}
+	if h.sums.count > 0 {
+		records = append(records, record{kind: recordSumsOf, arena: arena})
+	}
+	for _, p := range h.sums.within(wholeArena) {
+		records = append(records, p.record())
 	}
 	return records
 }

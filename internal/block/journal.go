@@ -22,13 +22,16 @@ type recordKind uint8
 const (
 	// recordMark has a random number for its arena, and changes nothing. One begins each run of the
 	// server, so that frames which an earlier run left beyond a torn one can never fit the chain.
-	recordMark  recordKind = iota
-	recordPlace            // the arena's cell a is in chunk b, or in none if b is 0
-	recordHold             // bytes a to b are written
-	recordBury             // bytes a to b are dead
-	recordDrop             // the copy is forgotten
-	recordPin              // the disk is pinned for the backup whose number it has for its arena, or for none if that is 0
-	recordTally            // the disk's tally is at least what it has for its arena
+	recordMark   recordKind = iota
+	recordPlace             // the arena's cell a is in chunk b, or in none if b is 0
+	recordHold              // bytes a to b are written
+	recordBury              // bytes a to b are dead
+	recordDrop              // the copy is forgotten
+	recordPin               // the disk is pinned for the backup whose number it has for its arena, or for none if that is 0
+	recordTally             // the disk's tally is at least what it has for its arena
+	recordSumsOf            // the recordSums that follow are of this arena
+	recordSum               // bytes a to b have the checksum that it has for its arena
+	recordPatrol            // the patrol has read the arenas before this one
 )
 
 const recordBytes = 1 + 8 + 4 + 4
@@ -57,8 +60,10 @@ func (r record) valid(disk Disk) bool {
 		return cell(r.a).bytes().check() == nil && chunk(r.b).offset() < disk.Size()
 	case recordHold, recordBury:
 		return Range{uint64(r.a), uint64(r.b)}.check() == nil
+	case recordSum:
+		return checkPiece(Range{uint64(r.a), uint64(r.b)}) == nil
 	}
-	return r.kind == recordMark || r.kind == recordDrop || r.kind == recordPin || r.kind == recordTally
+	return r.kind <= recordPatrol
 }
 
 // The journal is a chain of frames, which runs through chunks like any others:

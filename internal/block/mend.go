@@ -40,10 +40,19 @@ func readChecked(read arenaReader, p *schema.Piece, buffer []byte) ([]byte, erro
 }
 
 func (s *server) verify(ctx context.Context, request *VerifyRequest) (*VerifyReply, error) {
-	return verifyPieces(ctx, request.Pieces, s.volume.read)
+	return verifyPieces(ctx, request.Pieces, func(piece *schema.Piece, buffer []byte) error {
+		if request.ByStoredSums && s.volume.hasSum(piece) {
+			return nil
+		}
+		_, err := s.readPiece(piece, buffer)
+		if err == nil {
+			s.volume.noteSum(piece.Arena, rangeOf(piece), piece.Sums)
+		}
+		return err
+	})
 }
 
-func verifyPieces(ctx context.Context, pieces []schema.Piece, read arenaReader) (*VerifyReply, error) {
+func verifyPieces(ctx context.Context, pieces []schema.Piece, check func(piece *schema.Piece, buffer []byte) error) (*VerifyReply, error) {
 	reply := &VerifyReply{}
 	longest := 0
 	for _, piece := range pieces {
@@ -53,7 +62,7 @@ func verifyPieces(ctx context.Context, pieces []schema.Piece, read arenaReader) 
 	defer spare.Free()
 	buffer := spare.Take(longest)
 	for i := range pieces {
-		switch _, err := readChecked(read, &pieces[i], buffer); {
+		switch err := check(&pieces[i], buffer); {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case errors.Is(err, paddock.ErrCorrupt):
@@ -87,6 +96,7 @@ func (s *server) mend(ctx context.Context, request *MendRequest) (*MendReply, er
 	if err := s.volume.restore(piece.Arena, 0, []Range{rangeOf(piece)}, data); err != nil {
 		return nil, err
 	}
+	s.volume.noteSum(piece.Arena, rangeOf(piece), piece.Sums)
 	s.metrics.mendedPieces.Inc()
 	s.log.Warn("mended a piece from another copy", "arena", piece.Arena, "offset", piece.Offset, "bytes", piece.Length)
 	return &MendReply{Mended: true}, s.volume.syncLog()

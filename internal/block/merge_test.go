@@ -114,7 +114,7 @@ func TestARottenPieceIsFoundAndMended(t *testing.T) {
 		a.write(1, 1, missing)
 		b.disk.Rot(contents(1, rotten)[100_000:][:16])
 		pieces := []schema.Piece{pieceOf(1, sound), pieceOf(1, rotten), pieceOf(1, missing)}
-		if got := must(b, Verify, VerifyRequest{pieces}); !slices.Equal(got.Corrupt, []int{1}) || !slices.Equal(got.Missing, []int{2}) {
+		if got := must(b, Verify, VerifyRequest{Pieces: pieces}); !slices.Equal(got.Corrupt, []int{1}) || !slices.Equal(got.Missing, []int{2}) {
 			r.Fatalf("got %+v", got)
 		}
 		for i, piece := range pieces {

@@ -10,6 +10,7 @@ const metricPrefix = "paddock_block_"
 type metrics struct {
 	writes, refusedWrites, mendedPieces                  prometheus.Counter
 	writtenBytes, readBytes, discardedBytes, mergedBytes prometheus.Counter
+	verifiedBytes, damagedPieces, verifyRounds           prometheus.Counter
 	syncSeconds                                          prometheus.Histogram
 }
 
@@ -26,6 +27,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		readBytes:      counter("read_bytes", "Bytes read."),
 		discardedBytes: counter("discarded_bytes", "Held bytes that were discarded."),
 		mergedBytes:    counter("merged_bytes", "Bytes copied from other servers to catch up, rebuild or move."),
+		verifiedBytes:  counter("verified_bytes", "Bytes read in the background to check them against their stored checksums."),
+		damagedPieces:  counter("damaged_pieces", "Pieces that failed that check."),
+		verifyRounds:   counter("verify_rounds", "Rounds of that check that have reached the last arena."),
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "sync_seconds", Help: "Time to make one batch of writes durable.",
 			Buckets: prometheus.ExponentialBuckets(0.000125, 2, 15),

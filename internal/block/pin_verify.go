@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 func (s *server) verifyPinned(ctx context.Context, request *PinnedPieces) (*VerifyReply, error) {
@@ -12,12 +13,16 @@ func (s *server) verifyPinned(ctx context.Context, request *PinnedPieces) (*Veri
 	if err != nil {
 		return nil, err
 	}
-	return verifyPieces(ctx, request.Pieces, func(arena paddock.ArenaID, offset uint64, into []byte) error {
+	read := func(arena paddock.ArenaID, offset uint64, into []byte) error {
 		h, r := then.holdings[arena], rangeAt(offset, len(into))
 		if h == nil || !h.held.covers(r) {
 			return paddock.ErrGone
 		}
 		return s.volume.readSpans(arena, h.locate(nil, r), into)
+	}
+	return verifyPieces(ctx, request.Pieces, func(piece *schema.Piece, buffer []byte) error {
+		_, err := readChecked(read, piece, buffer)
+		return err
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 )
 
@@ -34,6 +35,21 @@ func (f *File) Place() (path, mountPoint, mountRoot string) {
 			return path, mountPoint, rootOfMount(string(table), stat.Mnt_id)
 		}
 	}
+}
+
+// An identifiedDisk is a Disk that can be told from a copy of it.
+type identifiedDisk interface {
+	// Identity returns what Description has as File.
+	Identity() uint64
+}
+
+// Identity implements identifiedDisk. An inode's number may be used again, but not with the same time of birth.
+func (f *File) Identity() uint64 {
+	var stat unix.Statx_t
+	if !f.sparse || unix.Statx(int(f.file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat) != nil {
+		return 0
+	}
+	return xxhash.Sum64String(fmt.Sprint(stat.Ino, stat.Btime.Sec, stat.Btime.Nsec))
 }
 
 // rootOfMount returns the directory of its filesystem that a mount shows. A subvolume of Btrfs counts as a filesystem.

@@ -12,6 +12,7 @@ import (
 //msgp:vartuple WriteRequest Credit Waiver ReadRequest ReadReply RegisterRequest Description OpenRequest CloseRequest CloseReply
 //msgp:vartuple DiscardRequest ArenaRanges DiscardReply DropRequest ListRequest ListReply Listed SurveyRequest SurveyReply
 //msgp:vartuple FetchReply MergeRequest MergeReply VerifyRequest VerifyReply MendRequest MendReply SurveyPageRequest SurveyPageReply
+//msgp:vartuple Arenas DigestReply
 //msgp:tuple Range
 //msgp:replace Purpose with:int
 
@@ -50,6 +51,8 @@ var (
 	Survey = upkeep[SurveyRequest, SurveyReply](223, "Survey")
 	// SurveyPage is Survey for as long a stretch of the arena as fits in a page.
 	SurveyPage = upkeep[SurveyPageRequest, SurveyPageReply](224, "SurveyPage")
+	// Digest says, in one number for each arena, which of its bytes the server holds. It reads nothing from the disk.
+	Digest = upkeep[Arenas, DigestReply](225, "Digest")
 
 	// Fetch returns whatever the server holds of some ranges, which are MaxReadBytes long at most in all.
 	Fetch = upkeep[ArenaRanges, FetchReply](230, "Fetch")
@@ -61,6 +64,8 @@ var (
 	// Mend replaces a missing or damaged piece with a copy that matches its checksums.
 	// It fails with ErrCorrupt if no source has one, and with ErrGone if the piece is dead.
 	Mend = upkeep[MendRequest, MendReply](233, "Mend")
+	// ClearDamage takes arenas off the Damaged of the server's Description.
+	ClearDamage = upkeep[Arenas, wire.Empty](234, "ClearDamage")
 )
 
 func upkeep[Request, Reply any](id uint16, name string) wire.Method[Request, Reply] {
@@ -156,6 +161,14 @@ type Description struct {
 	MountRoot string
 	// Kept is free beyond FreeBytes.
 	Kept Kept
+	// File tells the server's file from any copy of it. It is zero for a device.
+	File uint64
+	// FailedSample says that one of the few pieces that were read at this start was damaged.
+	FailedSample bool
+	// OldestToken is the least that is open, or zero.
+	OldestToken paddock.Token
+	// Damaged has some of the arenas in which the server has found a piece that fails its checksum.
+	Damaged []paddock.ArenaID
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.
@@ -251,6 +264,12 @@ type SurveyPageReply struct {
 	PinnedTo uint64
 }
 
+// Arenas are some arenas.
+type Arenas struct{ IDs []paddock.ArenaID }
+
+// A DigestReply has a number for each of them, which is zero if no byte is held.
+type DigestReply struct{ Digests []uint64 }
+
 // A FetchReply has the bytes of Ranges, end to end, and their checksums.
 type FetchReply struct {
 	Ranges []Range
@@ -277,7 +296,11 @@ type MergeReply struct {
 }
 
 // A VerifyRequest has pieces, as extents record them.
-type VerifyRequest struct{ Pieces []schema.Piece }
+type VerifyRequest struct {
+	Pieces []schema.Piece
+	// ByStoredSums has a piece count as sound, unread, if the server has stored the same checksums for it.
+	ByStoredSums bool
+}
 
 // A VerifyReply has the indexes of those that are not held, and of those that fail their checksums.
 type VerifyReply struct{ Missing, Corrupt []int }

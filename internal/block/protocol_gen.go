@@ -3,6 +3,7 @@
 package block
 
 import (
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -105,6 +106,77 @@ func (z *ArenaRanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ArenaRanges) Msgsize() (s int) {
 	s = 1 + z.Arena.Msgsize() + msgp.ArrayHeaderSize + (len(z.Ranges) * (9 + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Arenas) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IDs)))
+	for za0001 := range z.IDs {
+		o, err = z.IDs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IDs", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Arenas) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IDs")
+			return
+		}
+		if zb0002 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.IDs) >= int(zb0002) {
+			z.IDs = (z.IDs)[:zb0002]
+		} else {
+			z.IDs = make([]paddock.ArenaID, zb0002)
+		}
+		for za0001 := range z.IDs {
+			bts, err = z.IDs[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IDs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Arenas) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.IDs {
+		s += z.IDs[za0001].Msgsize()
+	}
 	return
 }
 
@@ -269,8 +341,8 @@ func (z Credit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Boot)
 	o = msgp.AppendUint64(o, z.Disk)
@@ -303,6 +375,21 @@ func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Kept")
 		return
+	}
+	o = msgp.AppendUint64(o, z.File)
+	o = msgp.AppendBool(o, z.FailedSample)
+	o, err = z.OldestToken.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "OldestToken")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
+	for za0001 := range z.Damaged {
+		o, err = z.Damaged[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Damaged", za0001)
+			return
+		}
 	}
 	return
 }
@@ -484,6 +571,55 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.File, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "File")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FailedSample, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FailedSample")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.OldestToken.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestToken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Damaged")
+			return
+		}
+		if zb0002 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Damaged) >= int(zb0002) {
+			z.Damaged = (z.Damaged)[:zb0002]
+		} else {
+			z.Damaged = make([]paddock.ArenaID, zb0002)
+		}
+		for za0001 := range z.Damaged {
+			bts, err = z.Damaged[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -498,7 +634,74 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Description) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Marks.Msgsize() + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Path) + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.MountRoot) + z.Kept.Msgsize()
+	s = 3 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Marks.Msgsize() + z.Floor.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Path) + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.MountRoot) + z.Kept.Msgsize() + msgp.Uint64Size + msgp.BoolSize + z.OldestToken.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Damaged {
+		s += z.Damaged[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *DigestReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Digests)))
+	for za0001 := range z.Digests {
+		o = msgp.AppendUint64(o, z.Digests[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DigestReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digests")
+			return
+		}
+		if zb0002 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Digests) >= int(zb0002) {
+			z.Digests = (z.Digests)[:zb0002]
+		} else {
+			z.Digests = make([]uint64, zb0002)
+		}
+		for za0001 := range z.Digests {
+			z.Digests[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Digests", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DigestReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Digests) * (msgp.Uint64Size))
 	return
 }
 
@@ -2305,8 +2508,8 @@ func (z *VerifyReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *VerifyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
 	for za0001 := range z.Pieces {
 		o, err = z.Pieces[za0001].MarshalMsg(o)
@@ -2315,6 +2518,7 @@ func (z *VerifyRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.ByStoredSums)
 	return
 }
 
@@ -2352,6 +2556,14 @@ func (z *VerifyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ByStoredSums, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByStoredSums")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2370,6 +2582,7 @@ func (z *VerifyRequest) Msgsize() (s int) {
 	for za0001 := range z.Pieces {
 		s += z.Pieces[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

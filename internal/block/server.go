@@ -62,6 +62,8 @@ type Config struct {
 	CapacityBytes uint64
 	// MergeBytesPerSecond limits what it copies from its peers. Zero means the default.
 	MergeBytesPerSecond int
+	// VerifyBytesPerSecond limits what it reads to find rot. Zero means the default.
+	VerifyBytesPerSecond int
 	// Prepare, if set, is given the server once the disk is loaded, before any call is answered.
 	Prepare func(*wire.Server)
 	Log     *slog.Logger
@@ -76,6 +78,7 @@ type server struct {
 	name    string
 	boot    uint64
 	gate    gate
+	damaged damageList
 	volume  *volume
 	witness *witness.Witness
 	peers   *wire.Pool
@@ -84,7 +87,8 @@ type server struct {
 	metrics *metrics
 	// These are as in Description.
 	path, mountPoint, mountRoot string
-	firstTally                  uint64
+	firstTally, file            uint64
+	failedSample                bool
 }
 
 // Run serves until ctx ends or the disk fails.
@@ -97,10 +101,11 @@ func Run(ctx context.Context, config Config) error {
 	s := &server{
 		unsynced: semaphore.NewWeighted(maxUnsyncedBytes), reading: semaphore.NewWeighted(maxReadingBytes),
 		name: config.Name, boot: randomID(),
-		gate:  gate{doors: map[paddock.ArenaID]*door{}},
-		peers: wire.NewPool(config.Network),
-		pace:  rate.NewLimiter(rate.Limit(cmp.Or(config.MergeBytesPerSecond, DefaultMergeBytesPerSecond)), MaxReadBytes),
-		log:   cmp.Or(config.Log, slog.New(slog.DiscardHandler)), metrics: newMetrics(config.Metrics),
+		gate:    gate{doors: map[paddock.ArenaID]*door{}, openDoors: map[*door]bool{}},
+		damaged: damageList{arenas: map[paddock.ArenaID]bool{}},
+		peers:   wire.NewPool(config.Network),
+		pace:    rate.NewLimiter(rate.Limit(cmp.Or(config.MergeBytesPerSecond, DefaultMergeBytesPerSecond)), MaxReadBytes),
+		log:     cmp.Or(config.Log, slog.New(slog.DiscardHandler)), metrics: newMetrics(config.Metrics),
 	}
 	defer s.peers.Close()
 	if err := s.openDisk(ctx, config); err != nil {
@@ -110,6 +115,12 @@ func Run(ctx context.Context, config Config) error {
 	s.firstTally = s.volume.describe().Tally
 	if disk, ok := config.Disk.(placedDisk); ok {
 		s.path, s.mountPoint, s.mountRoot = disk.Place()
+	}
+	if disk, ok := config.Disk.(identifiedDisk); ok {
+		s.file = disk.Identity()
+	}
+	if s.failedSample = s.volume.failsSample(); s.failedSample {
+		s.log.Warn("a piece on the disk fails its checksum, so every copy here will be read and mended")
 	}
 	s.exportGauges(config.Metrics)
 
@@ -123,20 +134,23 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("%s cannot use its disk: %w", config.Name, err)
 	}
 	s.witness.HoldsNothing = func() bool { return len(s.volume.arenas()) == 0 }
-	var registering sync.WaitGroup
+	var background sync.WaitGroup
 	var refusal error
-	registering.Go(func() {
+	background.Go(func() {
 		refusal = s.stayRegistered(ctx, config)
 		if refusal != nil {
 			cancel()
 		}
+	})
+	background.Go(func() {
+		s.patrol(ctx, rate.NewLimiter(rate.Limit(cmp.Or(config.VerifyBytesPerSecond, DefaultVerifyBytesPerSecond)), schema.MaxPieceBytes))
 	})
 	if config.Prepare != nil {
 		config.Prepare(w)
 	}
 	w.Serve(ctx, listener)
 	cancel()
-	registering.Wait()
+	background.Wait()
 	return cmp.Or(refusal, context.Cause(s.volume.life))
 }
 
@@ -171,6 +185,8 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 	Merge.Handle(w, s.merge)
 	Verify.Handle(w, s.verify)
 	Mend.Handle(w, s.mend)
+	Digest.Handle(w, s.digest)
+	ClearDamage.Handle(w, s.clearDamage)
 	SetPin.Handle(w, s.setPin)
 	GetPin.Handle(w, s.getPin)
 	Revert.Handle(w, s.revert)
@@ -241,6 +257,7 @@ func (s *server) write(ctx context.Context, request *WriteRequest) (*Credit, err
 	if err != nil {
 		return nil, err
 	}
+	s.volume.noteSum(request.Arena, r, request.Sums)
 	s.metrics.wrote(len(request.Data))
 	return s.volume.topUpCredit(request.Arena), nil
 }
@@ -282,7 +299,10 @@ func (s *server) describe(context.Context, *wire.Empty) (*Description, error) {
 		return nil, s.volume.fail(err) // this is how an idle server learns that its file is gone
 	}
 	s.volume.age()
+	s.volume.storeLastSums()
+	oldest := s.gate.oldestToken() // before the tally, which must count the writes of every tenure that had ended
 	d := s.volume.describe()
+	d.OldestToken, d.File, d.FailedSample, d.Damaged = oldest, s.file, s.failedSample, s.damaged.page()
 	d.Name, d.Boot, d.Tenures = s.name, s.boot, s.gate.tenures()
 	d.Origin = uint64(s.witness.Founding())
 	d.Path, d.MountPoint, d.MountRoot, d.FirstTally = s.path, s.mountPoint, s.mountRoot, s.firstTally

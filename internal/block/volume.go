@@ -53,9 +53,11 @@ type volume struct {
 
 	mu sync.Mutex
 	index
-	pool     chunkPool
-	ragged   raggedCells
-	released chan struct{} // non-nil while a claim waits; closed when any is released
+	pool   chunkPool
+	ragged raggedCells
+	// lastPieces are those that were written last before this start.
+	lastPieces []summedPiece
+	released   chan struct{} // non-nil while a claim waits; closed when any is released
 
 	open, syncing *batch // syncing is nil between syncs
 	head          head   // only upkeep uses it, and needs no lock
@@ -151,6 +153,7 @@ func (v *volume) readJournal() (err error) {
 	v.tail, v.chain, err = replay(v.disk, v.head.Start, func(r record) {
 		met = met || r == markRecord(mark)
 		v.apply(r)
+		v.noteReplayed(r)
 	})
 	if err == nil && !met {
 		return errJournalMisleads

@@ -35,6 +35,7 @@ type Disk struct {
 	scratch   []byte
 	resumed   chan struct{} // non-nil while the disk is stalled
 	gone      bool
+	readBytes int64
 }
 
 // New returns a blank disk with room for capacity bytes.
@@ -153,6 +154,13 @@ func (d *Disk) Allocated() int64 {
 	return int64(len(d.pages)) * pageBytes
 }
 
+// ReadBytes returns how much has been read since the last crash.
+func (d *Disk) ReadBytes() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.readBytes
+}
+
 // do runs an operation under the lock, once the disk is not stalled.
 func (d *Disk) do(operation func() error) error {
 	d.mu.Lock()
@@ -201,7 +209,7 @@ func (d *Disk) ReadAt(into []byte, offset int64) (done int, err error) {
 			at := offset + int64(done)
 			done += copy(into[done:], d.get(at / pageBytes)[at%pageBytes:])
 		}
-		if d.scratch != nil && bytes.Contains(into, d.scratch) {
+		if d.readBytes += int64(done); d.scratch != nil && bytes.Contains(into, d.scratch) {
 			done = 0
 			return syscall.EIO
 		}
