@@ -6,30 +6,43 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple Arena Tenure BlockServer
+//msgp:vartuple Arena Copy Tenure BlockServer
 
-// An Arena is an append-only stretch of file data.
+// An Arena is an append-only stretch of file data. Store it with PutArena, which keeps the indexes of its copies.
 type Arena struct {
-	// Copies names the block servers that hold it.
-	Copies []string
+	// Copies has one for each block server that holds it, or may.
+	Copies []Copy
 	// Owner may append under Token. It is zero if nobody may.
 	Owner paddock.Epoch
 	Token paddock.Token
 	// Sealed is the offset below which nothing more can be published.
 	Sealed uint64
-	// Version starts at 1, and rises whenever Copies changes.
+	// Version starts at 1, and rises whenever the servers that are Listed change.
 	Version uint64
-	// Leaving, if set, is the one of Copies that will go once the last of them has been filled. It may be NoServer.
-	Leaving string
-	// Missed names the servers that were lost when a copy was filled, or have been taken off Copies, and may still have the only sound copy of a piece.
-	Missed []string
-	// Unproved names those of Copies that are new and have yet to be checked against the files' checksums,
-	// or whose last check did not hold. It is the eighth field, which a release that knows seven ignores and drops.
-	Unproved []string
 }
 
-// NoServer is what an arena has for Leaving while it is given one more copy.
-const NoServer = "(no server)"
+// A Copy is what one block server has of an arena.
+type Copy struct {
+	Server string
+	State  CopyState
+	// Replaces names the server that a Filling copy takes over from, if there is one.
+	Replaces string
+	// Boot is the run of the server that made the copy Behind or Suspect. What was learnt of an earlier run cannot end that.
+	Boot uint64
+}
+
+// A CopyState says what must be done before a copy can be counted on.
+type CopyState uint8
+
+// The states.
+const (
+	Whole    CopyState = iota // nothing
+	Filling                   // it is new, and must be merged from the others
+	Behind                    // its server has restarted, so it must be merged, and its stored checksums compared with the files'
+	Suspect                   // its server has restarted on a disk that is not as it left it, so it must be merged, and read
+	Unproved                  // it must be read, since it is new, or is known to be damaged
+	Missed                    // it is no longer listed, but may have the only sound copy of a piece
+)
 
 // A Tenure is an epoch's right to append to an arena, from Start, under the token in its key.
 type Tenure struct {
@@ -62,6 +75,16 @@ type BlockServer struct {
 	Tally, TallyBoot, FormerTally uint64
 	// MountRoot is the directory of that disk which showed at MountPoint, if that is known.
 	MountRoot string
+	// File tells the file that Disk was in from a copy of that file.
+	File uint64
+	// ChangedFrom is a token. Tally counts every write under a lesser one.
+	ChangedFrom paddock.Token
+	// Judged is the last run for which the states of its copies have been set.
+	Judged uint64
+	// Suspect says that it has yet to catch up since all its copies came into doubt.
+	Suspect bool
+	// JudgedDomain is the failure domain by which its arenas were last judged.
+	JudgedDomain string
 }
 
 // A ServerState is what the operator wants of a block server.

@@ -14,11 +14,15 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Arena) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Copies)))
 	for za0001 := range z.Copies {
-		o = msgp.AppendString(o, z.Copies[za0001])
+		o, err = z.Copies[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies", za0001)
+			return
+		}
 	}
 	o, err = z.Owner.MarshalMsg(o)
 	if err != nil {
@@ -32,15 +36,6 @@ func (z *Arena) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Sealed)
 	o = msgp.AppendUint64(o, z.Version)
-	o = msgp.AppendString(o, z.Leaving)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Missed)))
-	for za0002 := range z.Missed {
-		o = msgp.AppendString(o, z.Missed[za0002])
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Unproved)))
-	for za0003 := range z.Unproved {
-		o = msgp.AppendString(o, z.Unproved[za0003])
-	}
 	return
 }
 
@@ -66,10 +61,10 @@ func (z *Arena) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Copies) >= int(zb0002) {
 			z.Copies = (z.Copies)[:zb0002]
 		} else {
-			z.Copies = make([]string, zb0002)
+			z.Copies = make([]Copy, zb0002)
 		}
 		for za0001 := range z.Copies {
-			z.Copies[za0001], bts, err = msgp.ReadStringBytes(bts)
+			bts, err = z.Copies[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Copies", za0001)
 				return
@@ -110,64 +105,6 @@ func (z *Arena) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Leaving, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Leaving")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Missed")
-			return
-		}
-		if zb0003 > z5e670ceflimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Missed) >= int(zb0003) {
-			z.Missed = (z.Missed)[:zb0003]
-		} else {
-			z.Missed = make([]string, zb0003)
-		}
-		for za0002 := range z.Missed {
-			z.Missed[za0002], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Missed", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Unproved")
-			return
-		}
-		if zb0004 > z5e670ceflimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Unproved) >= int(zb0004) {
-			z.Unproved = (z.Unproved)[:zb0004]
-		} else {
-			z.Unproved = make([]string, zb0004)
-		}
-		for za0003 := range z.Unproved {
-			z.Unproved[za0003], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Unproved", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -184,24 +121,17 @@ func (z *Arena) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Arena) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Copies {
-		s += msgp.StringPrefixSize + len(z.Copies[za0001])
+		s += z.Copies[za0001].Msgsize()
 	}
-	s += z.Owner.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Leaving) + msgp.ArrayHeaderSize
-	for za0002 := range z.Missed {
-		s += msgp.StringPrefixSize + len(z.Missed[za0002])
-	}
-	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Unproved {
-		s += msgp.StringPrefixSize + len(z.Unproved[za0003])
-	}
+	s += z.Owner.Msgsize() + z.Token.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendString(o, z.Domain)
 	o = msgp.AppendUint8(o, uint8(z.State))
@@ -218,6 +148,15 @@ func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.TallyBoot)
 	o = msgp.AppendUint64(o, z.FormerTally)
 	o = msgp.AppendString(o, z.MountRoot)
+	o = msgp.AppendUint64(o, z.File)
+	o, err = z.ChangedFrom.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ChangedFrom")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Judged)
+	o = msgp.AppendBool(o, z.Suspect)
+	o = msgp.AppendString(o, z.JudgedDomain)
 	return
 }
 
@@ -362,6 +301,46 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.File, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "File")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ChangedFrom.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChangedFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Judged, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Judged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Suspect, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspect")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.JudgedDomain, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "JudgedDomain")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -376,7 +355,110 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockServer) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.MountRoot)
+	s = 3 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.MountRoot) + msgp.Uint64Size + z.ChangedFrom.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.JudgedDomain)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Copy) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.Server)
+	o = msgp.AppendUint8(o, uint8(z.State))
+	o = msgp.AppendString(o, z.Replaces)
+	o = msgp.AppendUint64(o, z.Boot)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Copy) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Server, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Server")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "State")
+				return
+			}
+			z.State = CopyState(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Replaces, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaces")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Boot, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Boot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Copy) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Server) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Replaces) + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z CopyState) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *CopyState) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = CopyState(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z CopyState) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

@@ -62,6 +62,8 @@ func Decode(value []byte, r Record) error {
 	case *Xattr:
 		sound = record.Sum == crc32.ChecksumIEEE(record.Value)
 		record.Sum = 0
+	case *Arena:
+		sound = len(record.Servers()) == len(record.Copies) // each is in a known state
 	}
 	if !sound {
 		return fmt.Errorf("%T fails its checksum: %w", r, paddock.ErrCorrupt)

@@ -6,6 +6,7 @@
 //	i inode            Inode     the node itself, and the names that it goes by
 //	e directory name   Entry     a name in a directory
 //	t directory        counter   when an entry last changed, raised by max
+//	D directory        counter   when it last lost an entry that no trash kept, raised by max
 //	n directory        counter   how many subdirectories it has, changed by add
 //	x inode end        Extent    file bytes up to the offset end
 //	a inode name       Xattr     an extended attribute
@@ -32,6 +33,8 @@
 //	L holder name      counter   the latest epoch of a mount
 //	M name             MountName the last fence that an administrator gave a name
 //	A arena            Arena     where its copies are, and who may append
+//	P name arena       counter   present while the arena has a Copy on that block server
+//	U arena            counter   present while the arena may need healing
 //	T epoch token      Tenure    a stretch of an arena that was lent to an epoch
 //	S arena            counter   present while the arena waits to be handed on
 //	B name             BlockServer
@@ -60,7 +63,7 @@ const (
 	Entries         Table = 'e'
 	ChangeTimes     Table = 't'
 	Subdirectories  Table = 'n'
-	UnkeptDeletes   Table = 'q'
+	UnkeptDeletes   Table = 'D'
 	Extents         Table = 'x'
 	Xattrs          Table = 'a'
 	FileLocks       Table = 'l'
@@ -83,6 +86,8 @@ const (
 	LatestEpochs Table = 'L'
 	MountNames   Table = 'M'
 	Arenas       Table = 'A'
+	Placements   Table = 'P'
+	Unhealed     Table = 'U'
 	Tenures      Table = 'T'
 	Spares       Table = 'S'
 	BlockServers Table = 'B'

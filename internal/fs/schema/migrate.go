@@ -19,6 +19,9 @@ func Migrate(from int, k kv.Key, value []byte) []byte {
 	if from < 2 {
 		value = toFormat2(k, value)
 	}
+	if from < 6 && TableOf(k) == Arenas {
+		value = arenaToFormat6(value)
+	}
 	return value
 }
 

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/meta/check"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
@@ -62,6 +64,20 @@ func (x *strike) moveCopies() {
 		x.setState(name, schema.Draining)
 		return func() { x.setState(name, schema.Active) }
 	})
+}
+
+// healingCalls are those by which the leader heals.
+func healingCalls() []string {
+	return []string{block.Digest.Name, block.Merge.Name, block.Fetch.Name, block.Verify.Name, block.Mend.Name, block.Drop.Name, block.List.Name}
+}
+
+// interruptHealing gives the healer work, and strikes at one of its calls, before or after the outcome is stored.
+func (x *strike) interruptHealing() {
+	var causing sync.WaitGroup
+	defer causing.Wait()
+	cause := &strike{x.schedule, rand.New(rand.NewPCG(x.random.Uint64(), 0))}
+	causing.Go(pick(x.random, cause.moveCopies, func() { cause.hurt(cause.anyBlock().Node) }))
+	x.ambushAfter(pick(x.random, healingCalls()...))
 }
 
 // interruptCompaction retires arenas by restarting a block server, which makes them

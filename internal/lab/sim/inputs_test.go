@@ -33,7 +33,7 @@ func TestAKeptMapIsReplacedOnceItsPiecesHaveMoved(t *testing.T) {
 				record := schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena))
 				if free = record.Owner == 0; free {
 					arena.Retire(tx, piece.Arena, record)
-					schema.Put(tx, schema.ArenaKey(piece.Arena), record)
+					schema.PutArena(tx, piece.Arena, record)
 				}
 			})
 			return free

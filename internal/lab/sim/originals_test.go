@@ -52,7 +52,7 @@ func (c *Cluster) retireSpares() {
 			record := schema.Get[schema.Arena](tx, schema.ArenaKey(id))
 			tx.Delete(k)
 			arena.Retire(tx, id, record)
-			schema.Put(tx, schema.ArenaKey(id), record)
+			schema.PutArena(tx, id, record)
 		})
 	})
 }

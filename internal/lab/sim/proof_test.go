@@ -370,13 +370,13 @@ func TestArenaThatListsTooFewServersIsGivenItsCopies(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 				c.publish(a, "frame")
-				key := schema.ArenaKey(c.arenaOf(a, "frame"))
+				id := c.arenaOf(a, "frame")
 				c.Must(a.Unmount())
 				time.Sleep(5 * time.Second) // for the arena to be taken back
 				c.Tamper(paddock.Control, func(tx kv.Tx) {
-					record := schema.Get[schema.Arena](tx, key)
-					record.Copies = list(record.Copies)
-					schema.Put(tx, key, record)
+					record := schema.Get[schema.Arena](tx, schema.ArenaKey(id))
+					record.Copies = schema.WholeCopies(list(record.Listed())...)
+					schema.PutArena(tx, id, record)
 				})
 				time.Sleep(2 * time.Minute)
 				c.AwaitHealth()

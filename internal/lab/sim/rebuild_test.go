@@ -407,14 +407,10 @@ func TestArenaThatAnEarlierVersionStoredIsDropped(t *testing.T) {
 		c.Must(a.Unmount())
 		time.Sleep(5 * time.Second) // for the arena to be taken back
 		c.Tamper(paddock.Control, func(tx kv.Tx) {
-			const fieldsBeforeMissed = 6
-			value := tx.Get(key)
-			_, fields, _ := msgp.ReadArrayHeaderBytes(value[1:])
-			later := fields
-			for range fieldsBeforeMissed {
-				later, _ = msgp.Skip(later)
-			}
-			tx.Put(key, slices.Concat(value[:1], msgp.AppendArrayHeader(nil, fieldsBeforeMissed), fields[:len(fields)-len(later)]))
+			r := schema.Get[schema.Arena](tx, key)
+			sixFields, err := msgp.AppendIntf([]byte{1}, []any{r.Listed(), uint64(r.Owner), uint64(r.Token), r.Sealed, r.Version, ""})
+			c.Must(err)
+			tx.Put(key, schema.Migrate(1, key, sixFields))
 		})
 		c.expect(b, "frame")
 		c.Must(b.Unlink("frame"))

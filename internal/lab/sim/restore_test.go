@@ -44,7 +44,7 @@ func (c *Cluster) backUpAllBut(leftOut *BlockServer) (restore func() (restartLef
 func (c *Cluster) holderOf(id paddock.ArenaID) *BlockServer {
 	var record *schema.Arena
 	c.Tamper(paddock.Control, func(tx kv.Tx) { record = schema.Get[schema.Arena](tx, schema.ArenaKey(id)) })
-	return c.Blocks[slices.Index(Names(c.Blocks), record.Copies[0])]
+	return c.Blocks[slices.Index(Names(c.Blocks), record.Listed()[0])]
 }
 
 func (c *Cluster) restartBlockServersInTurn() {

@@ -131,7 +131,7 @@ func TestAServerDropsACopyThatItWasGivenInTheHistoryThatASalvageLoses(t *testing
 		c.unmountAll()
 		salvage := c.backUpMetadata()
 		copies := func() (names []string) {
-			c.Tamper(paddock.Control, func(tx kv.Tx) { names = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies })
+			c.Tamper(paddock.Control, func(tx kv.Tx) { names = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Listed() })
 			return names
 		}
 		first := copies()[0]
@@ -222,7 +222,7 @@ func TestCompactionGoesOnBesideADownReplicaOnceRoomIsShort(t *testing.T) {
 			record := schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena))
 			record.Owner = 0
 			arena.Retire(tx, piece.Arena, record)
-			schema.Put(tx, schema.ArenaKey(piece.Arena), record)
+			schema.PutArena(tx, piece.Arena, record)
 		})
 		c.remountAll()
 		c.Await("the file is moved", time.Minute, func() bool {
@@ -245,7 +245,7 @@ func TestCompactionMovesNoOldFileBehindTheBackOfAReplicaThatIsDown(t *testing.T)
 			record := schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena))
 			record.Owner = 0
 			arena.Retire(tx, piece.Arena, record)
-			schema.Put(tx, schema.ArenaKey(piece.Arena), record)
+			schema.PutArena(tx, piece.Arena, record)
 		})
 		time.Sleep(45 * time.Second)
 		restartLost := Together(c.Metas[:2], (*Node).Kill)
@@ -379,7 +379,7 @@ func TestNoServerHasCaughtUpAfterASalvageUntilMovedCopiesAreBack(t *testing.T) {
 		c.unmountAll()
 		salvage := c.backUpMetadata()
 		var holders []string
-		c.Tamper(paddock.Control, func(tx kv.Tx) { holders = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies })
+		c.Tamper(paddock.Control, func(tx kv.Tx) { holders = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Listed() })
 		for _, name := range holders {
 			c.Must(c.setState(name, schema.Draining))
 			c.Await("the copy has moved", time.Minute, func() bool { return !c.holdsBytes(name) })
@@ -469,7 +469,7 @@ func TestASweepAfterASalvageSparesMovedPiecesThatNoListedCopyHolds(t *testing.T)
 		_, err := reclaim.Repack(c.ctx, c.router)
 		c.Must(err)
 		var listed []string
-		c.Tamper(paddock.Control, func(tx kv.Tx) { listed = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies })
+		c.Tamper(paddock.Control, func(tx kv.Tx) { listed = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Listed() })
 		for _, name := range listed {
 			c.Must(c.setState(name, schema.Draining))
 			c.Await("the copy has moved", time.Minute, func() bool { return !c.holdsBytes(name) })
@@ -543,7 +543,7 @@ func TestNoServerIsDrainedWhileItHoldsAnArenaThatHasLostItsRecord(t *testing.T) 
 		time.Sleep(5 * time.Second)
 		var holder string
 		c.Tamper(paddock.Control, func(tx kv.Tx) {
-			holder = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Copies[0]
+			holder = schema.Get[schema.Arena](tx, schema.ArenaKey(piece.Arena)).Listed()[0]
 			arena.Delete(tx, piece.Arena)
 		})
 		c.Must(c.setState(holder, schema.Draining))

@@ -50,6 +50,8 @@ const (
 	Anything Mix = "anything"
 	// Rebuilds hurts block servers while their copies move.
 	Rebuilds Mix = "rebuilds"
+	// Healing hurts a block server or the leader at one step or another of healing.
+	Healing Mix = "healing"
 	// Replicas hurts metadata servers while their replicas move, in slow snapshots.
 	Replicas Mix = "replicas"
 	// Fences hurts mounts, and the servers that are fencing them.
@@ -83,7 +85,7 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 	case Anything, Fences, Rollbacks, Backups:
 	case Holds:
 		shape.Hold = true
-	case Rebuilds:
+	case Rebuilds, Healing:
 		shape.Block, shape.Grace = max(shape.Block, 3), pick(random, time.Second, 3*time.Second)
 	case Replicas:
 		shape.Meta, shape.Grace = max(shape.Meta, pick(random, 3, 4)), pick(random, time.Second, 3*time.Second)
@@ -197,6 +199,10 @@ func (mix Mix) draw(random *rand.Rand) (kinds []func(*strike), count int) {
 	case Fences, Holds:
 		hurt := func(x *strike) { x.hurt(x.anyMount().Node) }
 		return []func(*strike){hurt, hurt, (*strike).interruptFence, (*strike).cutMountFromServers, (*strike).ambush, pick(random, faults()...)}, 5 + random.IntN(5)
+	case Healing:
+		hurt := func(x *strike) { x.hurt(x.anyBlock().Node) }
+		return []func(*strike){hurt, (*strike).interruptHealing, (*strike).interruptHealing, (*strike).interruptHealing,
+			pick(random, (*strike).rot, (*strike).loseBlockDisk), pick(random, (*strike).removeBlockServer, (*strike).moveCopies)}, 6 + random.IntN(5)
 	case Rebuilds:
 		hurt := func(x *strike) { x.hurt(x.anyBlock().Node) }
 		return []func(*strike){hurt, hurt, (*strike).removeBlockServer, pick(random, (*strike).rot, (*strike).loseBlockDisk),

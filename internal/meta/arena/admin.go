@@ -31,16 +31,21 @@ func (t *term) status(ctx context.Context, _ *wire.Empty) (*Status, error) {
 	all := sumSpace(fleet)
 	status.UsedBytes, status.KeptBytes, status.CapacityBytes = all.UsedBytes, all.Kept.Bytes, all.CapacityBytes()
 	status.NearlyFull = !all.Fits(block.ForFiles, all.CapacityBytes()/fleetWarningShare)
-	for _, m := range fleet {
-		m.doubted = m.doubted || !scanned
-		status.Servers = append(status.Servers, m.status())
-	}
+	var unwhole []string
 	err := t.view(ctx, func(tx kv.Tx) error {
-		status.Salvaged = WentBack(tx, paddock.Control)
+		status.Salvaged, unwhole = WentBack(tx, paddock.Control), t.firstUnwhole(tx)
 		return nil
 	})
 	if err != nil {
 		return nil, err
+	}
+	for _, m := range fleet {
+		if !m.doubted && slices.Contains(unwhole, m.name) { // fsck has stored that, or a deposed leader
+			m.doubted = true
+			t.healer.wanted.Ring()
+		}
+		m.doubted = m.doubted || !scanned
+		status.Servers = append(status.Servers, m.status())
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -93,8 +93,8 @@ func (f *Fleet) CheckHasAll(ctx context.Context) error {
 			lacking = fmt.Errorf(`arena %d has a record that needs "paddock fsck --repair"`, id)
 			return
 		}
-		if len(record.Unproved) > 0 && len(withoutAll(filled(record), record.Unproved)) == 0 {
-			lacking = fmt.Errorf(`no copy of arena %d, on %s, has been found whole; mount the right disks, or do as "paddock status" says`, id, strings.Join(record.Copies, " or "))
+		if len(record.In(schema.Unproved)) > 0 && len(record.In(schema.Whole, schema.Behind, schema.Suspect)) == 0 {
+			lacking = fmt.Errorf(`no copy of arena %d, on %s, has been found whole; mount the right disks, or do as "paddock status" says`, id, strings.Join(record.Listed(), " or "))
 		}
 		f.Short = max(f.Short, f.term.Copies-len(f.wholeCopies(record)))
 		for _, name := range f.reliedOn(record) {
@@ -111,9 +111,7 @@ func (f *Fleet) CheckHasAll(ctx context.Context) error {
 }
 
 func (f *Fleet) wholeCopies(record *schema.Arena) []string {
-	return slices.DeleteFunc(slices.Sorted(slices.Values(filled(record))), func(name string) bool {
-		return !f.members[name].whole() || slices.Contains(record.Unproved, name)
-	})
+	return slices.DeleteFunc(slices.Sorted(slices.Values(record.In(schema.Whole))), func(name string) bool { return !f.members[name].whole() })
 }
 
 // reliedOn returns the servers that the arena needs. Any copy that is known to be whole will do. If none is, each may have what the others lack.
@@ -121,7 +119,7 @@ func (f *Fleet) reliedOn(record *schema.Arena) (names []string) {
 	if whole := f.wholeCopies(record); len(whole) > 0 {
 		return whole[:1]
 	}
-	for _, name := range slices.Concat(record.Copies, record.Missed) {
+	for _, name := range record.Servers() {
 		if m, known := f.members[name]; known && m.record.State != schema.Abandoned {
 			names = append(names, name)
 		}

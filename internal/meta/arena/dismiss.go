@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
@@ -53,7 +54,7 @@ func (p *pass) leapVersion(id paddock.ArenaID, version uint64) error {
 
 // offer gives the listed copies whatever only the server has, and proves them.
 func (p *pass) offer(from member, id paddock.ArenaID, record *schema.Arena, proof Proof) error {
-	err := errors.Join(inParallel(without(record.Copies, from.name), func(_ int, name string) error {
+	err := errors.Join(inParallel(without(record.Listed(), from.name), func(_ int, name string) error {
 		m := p.member(name)
 		if !m.up {
 			return fmt.Errorf("%s is down", name)
@@ -68,15 +69,40 @@ func (p *pass) offer(from member, id paddock.ArenaID, record *schema.Arena, proo
 	return p.prove(id, record, proof)
 }
 
+// lookOverCopies is about how many copies are looked over in a minute. A server is always looked over whole.
+const lookOverCopies = 1 << 14
+
+// lookOver dismisses the strays of the servers that have waited longest. Only a merge that was held up leaves one that no record knows of.
+func (p *pass) lookOver() (first error) {
+	due := slices.DeleteFunc(p.fleet(), func(m member) bool { return !m.whole() || time.Since(m.lookedOverAt) < idlePause })
+	p.mu.Lock()
+	p.random.Shuffle(len(due), func(i, j int) { due[i], due[j] = due[j], due[i] }) // or each leader would begin with the same
+	p.mu.Unlock()
+	slices.SortStableFunc(due, func(a, b member) int { return a.lookedOverAt.Compare(b.lookedOverAt) })
+	for _, m := range due {
+		p.mu.Lock()
+		spent := p.healer.mayLookOver <= 0
+		p.mu.Unlock()
+		if spent || p.damaged != nil || p.ctx.Err() != nil {
+			break
+		}
+		first = cmp.Or(first, p.tidy(m))
+	}
+	return first
+}
+
 // dismissStrays leaves alone a copy whose arena has no record at all. That is for a sweep to judge.
 func (p *pass) dismissStrays(m member) error {
 	var first error
+	looked := 0
+	defer p.change(m.name, func(m *member) { m.lookedOverAt, p.healer.mayLookOver = time.Now(), p.healer.mayLookOver-looked })
 	err := p.eachCopy(m, func(listed block.Listed, record *schema.Arena) bool {
+		looked++
 		if record == nil {
 			first = cmp.Or(first, p.sweepIfGone(listed.Arena))
-		} else if !slices.Contains(record.Copies, m.name) && p.isShort(record) {
+		} else if !record.Lists(m.name) && isShort(record, p.Copies) {
 			first = cmp.Or(first, fmt.Errorf("arena %d has too few copies to give one up", listed.Arena))
-		} else if !slices.Contains(record.Copies, m.name) {
+		} else if !record.Lists(m.name) {
 			first = cmp.Or(first, p.countHealed(p.dismiss(m, listed.Arena, record)))
 		}
 		return p.ctx.Err() == nil

@@ -64,7 +64,7 @@ func countDomains(records map[string]schema.BlockServer, test func(name string) 
 
 // crowdedCopy returns a copy that shares its failure domain with an earlier one, or "" if the arena is in enough domains.
 // Domains can change at any restart, so every arena is judged by the present ones.
-func (m *Manager) crowdedCopy(copies []string, domainOf func(name string) string) (crowded string) {
+func crowdedCopy(copies []string, wanted int, domainOf func(name string) string) (crowded string) {
 	var domains []string
 	for _, name := range distinct(copies) {
 		if domain := domainOf(name); domain != "" && slices.Contains(domains, domain) {
@@ -73,7 +73,7 @@ func (m *Manager) crowdedCopy(copies []string, domainOf func(name string) string
 			domains = append(domains, domain)
 		}
 	}
-	if len(domains) >= m.Copies {
+	if len(domains) >= wanted {
 		return ""
 	}
 	return crowded

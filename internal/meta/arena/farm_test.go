@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -46,10 +47,12 @@ type farm struct {
 	metaFS vfs.FS
 	store  *store.Store
 	arenas *arena.Manager
-	pool   *wire.Pool
-	router *route.Router
-	disks  map[string]*memdisk.Disk
-	stops  map[string]func()
+	// metrics are those of the metadata server's present run.
+	metrics *prometheus.Registry
+	pool    *wire.Pool
+	router  *route.Router
+	disks   map[string]*memdisk.Disk
+	stops   map[string]func()
 	// pieces has what was confirmed.
 	pieces []schema.Piece
 	// tooFewHosts applies from the metadata server's next start.
@@ -96,7 +99,8 @@ func (f *farm) startMeta() {
 		Partitions: partitions, Replicas: 1, Pool: pool, Server: server, FS: f.metaFS, Dir: "data", Log: quiet,
 	})
 	f.expect(err, nil)
-	f.store, f.arenas = s, arena.New(arena.Config{Store: s, Pool: pool, Server: server, Holders: lease.NewHolders(s), Copies: f.copies, TooFewHosts: f.tooFewHosts, Grace: grace})
+	f.metrics = prometheus.NewRegistry()
+	f.store, f.arenas = s, arena.New(arena.Config{Store: s, Pool: pool, Server: server, Holders: lease.NewHolders(s), Copies: f.copies, TooFewHosts: f.tooFewHosts, Grace: grace, Metrics: f.metrics})
 	keeper := lease.NewKeeper(lease.Config{DB: s, Server: server, Length: time.Minute, FenceArenas: f.arenas.Fence, Log: quiet})
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) {
 		if p == paddock.Control {

@@ -33,7 +33,7 @@ func (t *term) member(name string) member {
 	if m := t.members[name]; m != nil {
 		return *m
 	}
-	return member{name: name, record: schema.BlockServer{State: schema.Abandoned}}
+	return stranger(name)
 }
 
 // fleet returns every member, in the order of their names.
@@ -85,7 +85,7 @@ func (t *term) reload(ctx context.Context) error {
 			t.healer.restart()
 		}
 		if m.record.Domain != "" && record.Domain != m.record.Domain {
-			m.doubted = true // until a scan has judged its arenas by the new domain
+			m.doubted = true // until the healer has judged its arenas by the new domain
 			t.healer.restart()
 		}
 		wasBehind := m.behind()
@@ -237,7 +237,11 @@ func (t *term) notice(before member, m *member, whyDown error) {
 		t.healer.wanted.Ring()
 	}
 	if m.said.Boot != before.said.Boot {
-		m.tidied, m.firstToken = false, 0
+		m.tidied, m.firstToken = !m.behind() && m.record.State == schema.Active, 0 // an earlier leader saw to that
+	}
+	if len(m.said.Damaged) > len(before.said.Damaged) {
+		m.doubted = true
+		t.healer.wanted.Ring()
 	}
 	if m.lost() != before.lost() || m.said.Boot != before.said.Boot {
 		t.healer.restart()

@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -20,40 +23,34 @@ const (
 	// A pass that leaves work undone is followed by a rest, which doubles while that goes on.
 	minHealPause = 100 * time.Millisecond
 	maxHealPause = 5 * time.Second
-	// Nor do repeated passes spend more than one part in this many of the time scanning.
-	scanRest = 10
-	// With nothing to do, the healer looks again after idlePause, or after idleRest times as long as its pass took.
-	idlePause    = time.Minute
-	maxIdlePause = time.Hour
-	idleRest     = 100
+	// Nor do repeated passes spend more than one part in this many of the time planning.
+	planRest = 10
+	// With nothing to do, the healer looks again after idlePause.
+	idlePause = time.Minute
 	// Reading a restarted server's copies can take hours, so a pass begins that for only so long, and leaves the rest to the next.
-	checkTime = time.Minute
+	rereadTime = time.Minute
 )
 
-// The healer makes passes over all arenas. It makes one when a term begins and when a
-// block server comes, goes or is drained, and repeats it until nothing is left to do.
-// It also makes one now and then, to count each arena's copies, and to look on every server for those that no record lists.
-// So it needs no index from servers to arenas, and no stored queue. A pass:
+// errPutOff says that an arena is left for the next pass, which is no failure.
+var errPutOff = errors.New("it is put off")
+
+// The healer makes a pass when a term begins, when a block server comes, goes or is drained, and once a minute.
+// It repeats it until nothing is left to do. All its progress is stored, and a pass reads only the arenas that may need work:
 //
-//  1. finds the arenas that need work (plan.go);
-//  2. moves copies off servers that are lost, not active or in the domain of another copy, and adds those that are lacking (move.go);
-//  3. has each server that restarted merge every arena that lists it from the other
-//     copies. Nobody asks whether its disk is its own, old or empty: the merge finds out (catchup.go);
-//  4. takes from servers the copies that arenas have missed (missed.go);
-//  5. proves the arenas of the servers that restarted (catchup.go, proof.go);
-//  6. takes from such servers any other copies that no record lists (dismiss.go);
-//  7. records which servers have caught up, and forgets those that were removed (catchup.go);
-//  8. proves the copies that are unproved, or were filled without a server that is still away (missed.go);
-//  9. gives new servers their share of the data (spread.go).
+//  1. It stores what has happened to servers in the states of their copies (news.go).
+//  2. It finds the arenas that have a copy which is not whole, or is on a departing server (plan.go, index.go).
+//  3. It takes each of them through the stages (step.go).
+//  4. Before the last stage, it records which servers have caught up, and forgets those that were removed (conclude.go).
+//  5. It looks over a few servers for copies that no record lists (dismiss.go), and gives new ones their share (spread.go).
 //
 // Its fields are guarded by the term's lock.
 type healer struct {
 	wanted wait.Bell
 	cancel context.CancelFunc // ends the pass that is under way
-	// progress spares a server that cannot finish catching up from starting again in each pass.
-	progress map[runCopy]step
-	// scanned is closed once a scan of this term has ended. Until then any copy may be unproved.
+	// scanned is closed once this term has made a plan. Until then any copy may be unproved.
 	scanned chan struct{}
+	// mayLookOver is how many more copies may be looked over before the next routine pass.
+	mayLookOver int
 
 	atRisk, healed, pending int
 	// unsound counts those of the pending that wait only for a piece which is sound nowhere.
@@ -92,29 +89,12 @@ type pass struct {
 	ctx context.Context
 	// routine says that nothing but the time called for it.
 	routine bool
-	// began has the members as they were before the scan.
+	// began has the members as they were before the plan.
 	began []member
-	// listed counts the arenas that listed or had missed each server in the scan.
-	listed map[string]int
-	// salvaged says that, as the scan began, fsck had yet to record the arenas that a salvage forgot. So listed may be too low.
-	salvaged bool
-	// doubted has the servers that the scan found reason to show as catching up.
-	doubted map[string]bool
-	// unproved has those of them that are not known to hold all of some arena.
-	unproved map[string]bool
-	// missing says that some arena is not known to be whole on any disk that is up.
-	missing bool
-	// tasks are the arenas whose copies need work, and checks those that list a server which has restarted.
-	// Those that have missed a server are in offers if it is back, or else in proofs, with those that are unproved.
-	tasks, checks, offers, proofs []task
-	scanTime                      time.Duration
-	// damaged names an arena whose record does not decode, if there is one.
-	damaged error
-	// unmerged has the servers that failed to catch up on some arena. It is guarded by the term's lock.
-	unmerged map[string]bool
-	// overfull has those of them that lacked room, and is guarded likewise.
-	overfull map[string]bool
-	// silentPartition is the error of a check that waited for a partition in vain.
+	plan
+	// overfull has the names of the servers that lacked room to catch up.
+	overfull sync.Map
+	// silentPartition is the error of a proof that waited for a partition in vain.
 	silentPartition atomic.Pointer[error]
 	// rescan says that the pass has made work that its plan did not count.
 	rescan atomic.Bool
@@ -122,8 +102,8 @@ type pass struct {
 
 func (t *term) healLoop() {
 	for rest, routine := minHealPause, false; t.ctx.Err() == nil; {
-		p, began := t.newPass(), time.Now()
-		p.routine, routine = routine, false
+		p := t.newPass(routine)
+		routine = false
 		err := p.run()
 		p.noteOutcome(err)
 		var again, idle <-chan time.Time
@@ -132,11 +112,11 @@ func (t *term) healLoop() {
 			if rest < maxHealPause && 2*rest >= maxHealPause {
 				t.Log.Warn("healing is held up", "err", err)
 			}
-			again, rest = time.After(max(rest, scanRest*p.scanTime)), min(2*rest, maxHealPause)
-		case p.planned() > 0 || p.rescan.Load():
+			again, rest = time.After(max(rest, planRest*p.took)), min(2*rest, maxHealPause)
+		case p.planned > 0 || p.rescan.Load():
 			again, rest = time.After(0), minHealPause // to count what is left
 		default:
-			idle, rest = time.After(min(max(idlePause, idleRest*time.Since(began)), maxIdlePause)), minHealPause
+			idle, rest = time.After(idlePause), minHealPause
 		}
 		select {
 		case <-t.healer.wanted:
@@ -155,79 +135,135 @@ func (p *pass) noteOutcome(err error) {
 		p.healer.heldUp, _, _ = strings.Cut(err.Error(), "\n")
 	}
 	h := &p.healer
-	unfinished := p.ctx.Err() == nil && (err != nil || p.planned() > 0 && !p.rescan.Load())
-	if unfinished && p.planned() >= h.lastPlanned && h.pending >= h.lastLeft {
+	unfinished := p.ctx.Err() == nil && (err != nil || p.planned > 0 && !p.rescan.Load())
+	if unfinished && p.planned >= h.lastPlanned && h.pending >= h.lastLeft {
 		h.fruitless++
 	} else {
 		h.fruitless = 0
 	}
-	h.lastPlanned, h.lastLeft = p.planned(), h.pending
+	h.lastPlanned, h.lastLeft = p.planned, h.pending
 }
 
-func (t *term) newPass() *pass {
-	p := &pass{term: t, listed: map[string]int{}, doubted: map[string]bool{}, unproved: map[string]bool{}, unmerged: map[string]bool{}, overfull: map[string]bool{}}
+func (t *term) newPass(routine bool) *pass {
+	p := &pass{term: t, routine: routine}
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	if t.healer.cancel != nil {
 		t.healer.cancel()
 	}
-	p.ctx, t.healer.cancel = context.WithCancel(t.ctx)
-	t.mu.Unlock()
-	p.began = t.fleet()
+	if p.ctx, t.healer.cancel = context.WithCancel(t.ctx); routine {
+		t.healer.mayLookOver = lookOverCopies
+	}
 	return p
 }
 
 func (p *pass) run() error {
-	if err := p.plan(); err != nil {
+	if err := p.buildIndexes(); err != nil {
 		return err
 	}
-	errs := []error{p.damaged, p.work(p.tasks, p.restore), p.makeUpAll(p.offers), p.checkAll()}
-	errs = append(errs, inParallel(p.began, func(_ int, m member) error { return p.conclude(m) })...)
-	err := errors.Join(errs...)
-	if err == nil && len(p.unmerged) == 0 {
-		p.mu.Lock()
-		p.healer.progress = nil
-		p.mu.Unlock()
+	errs := []error{p.storeNews()}
+	p.began = p.fleet()
+	if err := p.makePlan(); err != nil {
+		return err
 	}
-	return errors.Join(err, p.makeUpAll(p.proofs), p.spread())
+	errs = append(errs, p.damaged, p.work(moving), p.work(comparing), p.work(offering), p.work(rereading))
+	errs = append(errs, inParallel(p.began, func(_ int, m member) error { return p.conclude(m) })...)
+	return errors.Join(append(errs, p.work(proving), p.lookOver(), p.spread())...)
 }
 
-// work goes on past a failure, and returns the first.
-func (p *pass) work(tasks []task, do func(paddock.ArenaID) error) error {
-	return p.workOn(len(p.began), tasks, do)
-}
-
-// workOn is work at the pace that some number of servers can bear.
-func (p *pass) workOn(servers int, tasks []task, do func(paddock.ArenaID) error) error {
+// work takes the steps of one stage. It goes on past a failure, and returns the first.
+func (p *pass) work(s stage) error {
 	var workers errgroup.Group
-	workers.SetLimit(workPerServer * max(1, servers))
-	for _, t := range tasks {
+	workers.SetLimit(workPerServer * max(1, p.serversAtWork(s)))
+	// Once something does not answer, the stages that only read are given up, or each arena in turn would wait for that.
+	var silence atomic.Pointer[error]
+	deadline := time.Now().Add(max(rereadTime, planRest*p.took))
+	for _, t := range p.tasks[s] {
 		if p.ctx.Err() != nil {
 			break
 		}
 		workers.Go(func() error {
-			return p.tally(t, do(t.arena))
+			if err := silence.Load(); err != nil {
+				return p.handOn(t, healed, *err)
+			}
+			if s == rereading && time.Now().After(deadline) && p.silentPartition.Load() == nil {
+				return p.handOn(t, healed, errPutOff)
+			}
+			next, err := p.advance(t.arena, s)
+			if (s == offering || s == proving) && errors.Is(err, paddock.ErrUnavailable) {
+				silence.Store(&err)
+			}
+			return p.handOn(t, next, err)
 		})
 	}
 	return errors.Join(workers.Wait(), p.ctx.Err())
 }
 
-// tally counts the outcome of a task, and returns its failure.
-func (p *pass) tally(t task, outcome error) error {
+// serversAtWork returns how many share the work of a stage.
+func (p *pass) serversAtWork(s stage) int {
+	if s == rereading {
+		return len(slices.DeleteFunc(slices.Clone(p.began), func(m member) bool { return !m.up || p.lagging[m.name] == 0 }))
+	}
+	return len(p.began)
+}
+
+// advance takes the arena's steps in one stage, until one fails. It returns the stage of its next step after those.
+func (p *pass) advance(id paddock.ArenaID, s stage) (_ stage, failure error) {
+	for from := s; ; {
+		record, err := p.readArena(p.ctx, id)
+		if err != nil || record == nil {
+			return healed, errors.Join(failure, err)
+		}
+		next := nextStep(record, p.member, p.Copies, from)
+		if next.stage != s {
+			return next.stage, failure
+		}
+		if failure = p.perform(id, record, next); failure != nil {
+			from++
+		}
+	}
+}
+
+func (p *pass) perform(id paddock.ArenaID, record *schema.Arena, next step) error {
+	switch m := p.member(next.servers[0]); next.action {
+	case beginMove:
+		return p.beginAnyMove(id, record, next.servers)
+	case finishMove:
+		return p.finishMove(m, id, record)
+	case catchUp:
+		return p.catchUp(id, record, next.servers)
+	case takeOffer:
+		return p.takeOffer(m, id, record)
+	case awaitReturn:
+		return fmt.Errorf("%s is down", m.name)
+	case awaitDisks:
+		return p.awaitDisks(m, id, record)
+	case doWithout:
+		return p.doWithout(m, id, record)
+	case giveUp:
+		return p.strikeOut(m, id, record)
+	default:
+		return p.prove(id, record, Proof{Retry: true})
+	}
+}
+
+// handOn gives the task to a later stage, or else counts its outcome. It returns the failure of this stage.
+func (p *pass) handOn(t task, next stage, outcome error) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch {
-	case outcome == nil:
+	switch t.failure = errors.Join(t.failure, outcome); {
+	case next != healed:
+		p.tasks[next] = append(p.tasks[next], t)
+	case t.failure == nil:
 		p.healer.healed++
 		if p.healer.pending--; t.atRisk {
 			p.healer.atRisk--
 		}
-		return nil
-	case errors.Is(outcome, errPutOff):
-		return nil
-	case errors.Is(outcome, ErrUnmendable):
+	case errors.Is(t.failure, ErrUnmendable):
 		p.healer.unsound++
+	}
+	if outcome == nil || errors.Is(outcome, errPutOff) {
+		return nil
 	}
 	return fmt.Errorf("arena %d: %w", t.arena, outcome)
 }
-
-func (p *pass) restore(id paddock.ArenaID) error { return errors.Join(p.relocate(id), p.catchUp(id)) }

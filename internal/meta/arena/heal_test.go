@@ -84,7 +84,7 @@ func TestTheCopiesOfAServerInACrashLoopAreRebuilt(t *testing.T) {
 		for began := time.Now(); time.Since(began) < 2*grace; time.Sleep(time.Second) {
 			f.start(sick, f.kill(sick))
 		}
-		if copies := f.record(tenure.Arena).Copies; slices.Contains(copies, sick) || len(copies) != 2 {
+		if copies := f.record(tenure.Arena).Listed(); slices.Contains(copies, sick) || len(copies) != 2 {
 			f.Fatalf("%s keeps stopping, and the copies are on %v", sick, copies)
 		}
 		mend()
@@ -114,7 +114,7 @@ func TestAServerThatKeepsRestartingIsStillTheSourceOfItsOnlyCopy(t *testing.T) {
 				mend()
 				restartFor(3 * grace)
 				if status := f.status(); status.AtRiskArenas > 0 || !f.server(shaky).Up {
-					f.Fatalf("the copies are on %v, and the status is %+v", f.record(tenure.Arena).Copies, status)
+					f.Fatalf("the copies are on %v, and the status is %+v", f.record(tenure.Arena).Listed(), status)
 				}
 			})
 		})
@@ -333,7 +333,7 @@ func TestADiscardDuringAMoveReachesTheNewCopy(t *testing.T) {
 		_, err := m.send(tenure, noise(1), "block2")
 		f.expect(err, paddock.ErrBadToken)
 		first := []block.ArenaRanges{{Arena: tenure.Arena, Ranges: []block.Range{{To: schema.MaxPieceBytes}}}}
-		for _, name := range f.record(tenure.Arena).Copies {
+		for _, name := range f.record(tenure.Arena).Listed() {
 			_, err := block.Discard.Call(f.Context(), f.pool.To(name), &block.DiscardRequest{Arenas: first})
 			f.expect(err, nil)
 		}
@@ -398,7 +398,7 @@ func TestForceGivesUpNothingOfAServerThatWasUp(t *testing.T) {
 		m := f.mount("mount1")
 		m.fill(1)
 		m.fence()
-		holder := f.record(f.pieces[0].Arena).Copies[0]
+		holder := f.record(f.pieces[0].Arena).Listed()[0]
 		other := map[string]string{"block1": "block2", "block2": "block1"}[holder]
 		mend := f.net.Cut(other, holder) // which holds up the move
 		f.expect(f.setState(holder, schema.Abandoned), nil)

@@ -57,6 +57,7 @@ func (t *term) keepJudgingEnds(m member, ids []paddock.ArenaID) {
 					stored.uncheckedBoot = 0
 				}
 			})
+			t.healer.wanted.Ring()
 			return
 		}
 	}
@@ -69,7 +70,7 @@ func (t *term) judgeEnds(ctx context.Context, m member, ids []paddock.ArenaID) e
 	}
 	return t.changeServer(m.name, func(s *schema.BlockServer) {
 		if s.Disk == m.said.Disk && s.TallyBoot != m.said.Boot {
-			s.Tally = max(s.Tally, m.said.FirstTally+1)
+			s.Tally, s.Judged, s.Suspect = max(s.Tally, m.said.FirstTally+1), 0, true
 		}
 	})
 }
@@ -115,7 +116,7 @@ func (t *term) compareEnds(ctx context.Context, m member, ids []paddock.ArenaID)
 
 // shouldBeWhole reports whether the named server's copy is meant to have every piece that was published in the arena.
 func shouldBeWhole(record *schema.Arena, name string) bool {
-	return slices.Contains(record.Copies, name) && record.Leaving == "" && !slices.Contains(record.Unproved, name)
+	return !isMoving(record) && slices.Contains(record.In(schema.Whole, schema.Behind), name)
 }
 
 // compareEnd surveys twice, since an earlier leader may have lent the arena on this run.
@@ -124,7 +125,7 @@ func (t *term) compareEnd(ctx context.Context, m member, id paddock.ArenaID, rec
 	if err != nil {
 		return err
 	}
-	for _, name := range without(record.Copies, m.name) {
+	for _, name := range without(record.Listed(), m.name) {
 		if shouldBeWhole(record, name) && t.isSureAndNoLonger(ctx, t.member(name), id, before) {
 			return nil
 		}

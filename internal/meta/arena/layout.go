@@ -51,8 +51,10 @@ func (l Layout) FullCopies(id paddock.ArenaID) []string {
 
 // filled returns the record's copies, but for one that is still being filled.
 func filled(record *schema.Arena) []string {
-	if record.Leaving != "" && len(record.Copies) > 1 {
-		return record.Copies[:len(record.Copies)-1]
+	if full := record.In(schema.Whole, schema.Behind, schema.Suspect, schema.Unproved); len(full) > 0 {
+		return full
 	}
-	return record.Copies
+	return record.Listed()
 }
+
+func isMoving(record *schema.Arena) bool { return len(record.In(schema.Filling)) > 0 }

@@ -210,7 +210,7 @@ func lend(tx kv.Tx, o *order) error {
 	o.token = nextToken(tx, time.Now(), o.site.floor())
 	o.tenure = schema.Tenure{Arena: id, Start: record.Sealed}
 	record.Owner, record.Token = o.epoch, o.token
-	schema.Put(tx, schema.ArenaKey(id), record)
+	schema.PutArena(tx, id, record)
 	schema.Put(tx, schema.TenureKey(o.epoch, o.token), &o.tenure)
 	return nil
 }
@@ -218,15 +218,15 @@ func lend(tx kv.Tx, o *order) error {
 // occupy takes the site's spare. If it has none, or that has since been moved or deleted, it makes a new arena.
 func occupy(tx kv.Tx, s site) (paddock.ArenaID, *schema.Arena) {
 	if s.arena != 0 && tx.Get(schema.SpareKey(s.arena)) != nil {
-		if record := getArena(tx, s.arena); record != nil && slices.Equal(record.Copies, s.names()) {
+		if record := getArena(tx, s.arena); record != nil && slices.Equal(record.Listed(), s.names()) {
 			tx.Delete(schema.SpareKey(s.arena))
 			return s.arena, record
 		}
 	}
-	return paddock.ArenaID(schema.LastArena.NextUnused(tx, schema.Arenas)), &schema.Arena{Copies: s.names(), Version: 1}
+	return paddock.ArenaID(schema.LastArena.NextUnused(tx, schema.Arenas)), &schema.Arena{Copies: schema.WholeCopies(s.names()...), Version: 1}
 }
 
-// allActive is compared by whatever lists a server in an arena, so that none is added behind a drain's scan.
+// allActive is compared by whatever lists a server in an arena, so that none is added behind a drain's plan.
 func allActive(tx kv.Tx, names ...string) bool {
 	return !slices.ContainsFunc(names, func(name string) bool {
 		server := getServer(tx, name)

@@ -46,6 +46,7 @@ func addrsOf(tx kv.Tx, names []string) (addrs []string) {
 func (m *Manager) readArenas(ctx context.Context, ids ...paddock.ArenaID) ([]*schema.Arena, error) {
 	const together = 64
 	records := make([]*schema.Arena, len(ids))
+	m.recordsRead.Add(float64(len(ids)))
 	for first := 0; first < len(ids); first += together {
 		err := m.view(ctx, func(tx kv.Tx) error {
 			for i := first; i < min(first+together, len(ids)); i++ {
@@ -74,7 +75,7 @@ func (m *Manager) placementOf(ctx context.Context, id paddock.ArenaID) (*api.Pla
 		if record == nil {
 			return fmt.Errorf("arena %d: %w", id, paddock.ErrGone)
 		}
-		placement.Addrs = addrsOf(tx, record.Copies)
+		placement.Addrs = addrsOf(tx, record.Listed())
 		return nil
 	})
 	if err != nil {

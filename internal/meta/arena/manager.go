@@ -71,9 +71,10 @@ type Config struct {
 // A Manager is the arenas' part of one metadata server.
 type Manager struct {
 	Config
-	term    atomic.Pointer[term]
-	hints   *lru.Cache[paddock.ArenaID, hint]
-	tenures *lru.Cache[tenureID, schema.Tenure]
+	term        atomic.Pointer[term]
+	recordsRead prometheus.Counter
+	hints       *lru.Cache[paddock.ArenaID, hint]
+	tenures     *lru.Cache[tenureID, schema.Tenure]
 }
 
 // New returns a manager that answers on the server whenever the store leads the control partition. Call it before the store runs.
@@ -84,7 +85,7 @@ func New(config Config) *Manager {
 	m.hints, _ = lru.New[paddock.ArenaID, hint](cacheEntries) // fails only for a size below 1
 	m.tenures, _ = lru.New[tenureID, schema.Tenure](cacheEntries)
 
-	m.exportGauges()
+	m.exportMetrics()
 	handle(m, api.TakeArena, (*term).take)
 	handle(m, api.Seal, (*term).seal)
 	handle(m, api.Locate, (*term).locate)
@@ -147,8 +148,8 @@ type term struct {
 func (m *Manager) lead(ctx context.Context) {
 	t := &term{
 		Manager: m, ctx: ctx, orders: make(chan *order), reloading: make(chan struct{}, 1),
-		healer:  healer{wanted: wait.NewBell(), scanned: make(chan struct{})},
 		keeper:  newKeeper(m.Store.Partitions()),
+		healer:  healer{wanted: wait.NewBell(), scanned: make(chan struct{}), mayLookOver: lookOverCopies},
 		random:  rand.New(rand.NewPCG(m.Seed, uint64(time.Now().UnixNano()))),
 		members: map[string]*member{}, settling: map[paddock.Epoch]bool{},
 	}
@@ -201,7 +202,7 @@ func getServer(tx kv.Tx, name string) *schema.BlockServer {
 
 // Delete removes the record of an arena that has no owner and nothing that a file refers to.
 func Delete(tx kv.Tx, id paddock.ArenaID) {
-	tx.Delete(schema.ArenaKey(id))
+	schema.DeleteArena(tx, id)
 	tx.Delete(schema.SpareKey(id))
 }
 

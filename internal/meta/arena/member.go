@@ -19,6 +19,8 @@ import (
 type member struct {
 	name   string
 	record schema.BlockServer // as stored, but with its Domain resolved (domains.go)
+	// stranger says that the name is no server's.
+	stranger bool
 	// said is its last description, raised by the tenures that have been placed on it since.
 	said    block.Description
 	saidAt  time.Time // when that was asked for
@@ -36,13 +38,36 @@ type member struct {
 	filling int
 	// empty says that no arena lists it or has missed it, and that none will while it stays as it is.
 	empty bool
-	// doubted says that some arena has missed it, has it for unproved, or lists it among too few.
+	// doubted says that one of its copies is not whole, or is of an arena that has too few.
 	doubted bool
-	// tidied says that its stray copies have been dismissed in this term, since its last restart and its last order. The last leader may have died in the middle of a move.
+	// tidied says that its stray copies have been dismissed since its last restart and its last order.
 	// Of a server that is being drained, it also says that it holds nothing else.
 	tidied bool
+	// lookedOverAt is when this term last looked for such copies.
+	lookedOverAt time.Time
 
 	probeWanted wait.Bell
+}
+
+// stranger stands for a name that only a damaged record can list.
+func stranger(name string) member {
+	return member{name: name, stranger: true, record: schema.BlockServer{State: schema.Abandoned}}
+}
+
+// abandoned reports whether the operator has given up whatever only the server holds.
+func (m member) abandoned() bool { return m.record.State == schema.Abandoned }
+
+// judged reports whether the states of the server's copies allow for its last restart.
+func (m member) judged() bool { return m.said.Boot == m.record.Judged || !m.behind() }
+
+// isSuspect reports whether the server's disk may be other than it was when the server last caught up, and then left it.
+func (m member) isSuspect() bool {
+	return m.record.Suspect || m.record.StandIn || !m.sameDisk() || m.wentBack() || m.said.File != m.record.File || m.said.FailedSample
+}
+
+// hasUnstoredNews reports whether some of the server's copies may be in a worse state than their records say.
+func (m member) hasUnstoredNews() bool {
+	return m.record.JudgedDomain != m.record.Domain || m.up && len(m.said.Damaged) > 0
 }
 
 // lost reports whether healing goes on without the server.

@@ -5,8 +5,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// exportGauges adds gauges that are zero on every server but the control partition's leader.
-func (m *Manager) exportGauges() {
+// exportMetrics adds a counter, and gauges that are zero on every server but the control partition's leader.
+func (m *Manager) exportMetrics() {
+	m.recordsRead = promauto.With(m.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "paddock_arena_records_read_total", Help: "Records of arenas that were read to find what needs healing or may be lent.",
+	})
 	gauge := func(name, help string, value func(*term) int) {
 		promauto.With(m.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_arena_" + name, Help: help}, func() float64 {
 			t := m.term.Load()

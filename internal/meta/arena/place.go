@@ -174,7 +174,7 @@ func (t *term) takeSpare(avoid []string, fit func(member) bool, isSure func(*mem
 	}
 	domainOf := func(name string) string { return t.members[name].record.Domain }
 	for i, s := range slices.Backward(t.spares) {
-		if len(s.copies) == t.Copies && !slices.ContainsFunc(s.copies, unfit) && t.crowdedCopy(s.copies, domainOf) == "" {
+		if len(s.copies) == t.Copies && !slices.ContainsFunc(s.copies, unfit) && crowdedCopy(s.copies, t.Copies, domainOf) == "" {
 			servers := make([]*member, len(s.copies))
 			for i, name := range s.copies {
 				servers[i] = t.members[name]

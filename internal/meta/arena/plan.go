@@ -2,6 +2,7 @@ package arena
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,120 +11,213 @@ import (
 	"github.com/paddockfs/paddock/internal/kv"
 )
 
+// maxCounted bounds the rows that a pass reads only to count the arenas at risk. It is more than a server of 20 TB has.
+const maxCounted = 1 << 17
+
 // A task is an arena that a pass has to see to.
 type task struct {
 	arena  paddock.ArenaID
 	atRisk bool
+	// failure is that of its steps in earlier stages.
+	failure error
 }
 
-// plan finds the arenas that need work.
-func (p *pass) plan() error {
-	fleet := map[string]member{}
-	for _, m := range p.began {
-		fleet[m.name] = m
-		// A lost server may come back without a restart, with copies that it should no longer have.
-		if m.lost() && (m.record.Boot != 0 || !m.record.Owed) {
-			if err := p.changeServer(m.name, func(s *schema.BlockServer) { s.Boot, s.Owed = 0, true }); err != nil {
-				return err
-			}
-		}
-	}
+// A plan is what a pass found in the indexes.
+type plan struct {
+	// tasks has each arena under the stage of its next step, and planned counts them.
+	tasks   [healed][]task
+	planned int
+	// seen has every arena whose record was read, and whether it is at risk.
+	seen map[paddock.ArenaID]bool
+	// placed has the servers on which some arena has a copy, in any state.
+	placed map[string]bool
+	// doubted has the servers that are to be shown as catching up, and unproved those that are not known to hold all of some arena.
+	doubted, unproved map[string]bool
+	// lagging counts each server's copies that are Behind or Suspect. Once the work has begun, the term's lock guards it.
+	lagging map[string]int
+	// salvaged says that, as the plan began, fsck had yet to record the arenas that a salvage forgot. So placed may lack some.
+	salvaged bool
+	// missing says that some arena is not known to be whole on any disk that is up. It is sure only while a disk waits to be accepted.
+	missing bool
+	// damaged names an arena whose record does not decode, if there is one.
+	damaged error
+	took    time.Duration
+}
+
+// makePlan finds the arenas that need work: those in schema.Unhealed, and those on departing servers.
+func (p *pass) makePlan() error {
+	began := time.Now()
+	p.plan = plan{seen: map[paddock.ArenaID]bool{}, placed: map[string]bool{}, doubted: map[string]bool{}, unproved: map[string]bool{}, lagging: map[string]int{}}
+	defer func() { p.took = time.Since(began) }()
 	err := p.view(p.ctx, func(tx kv.Tx) error {
 		p.salvaged = schema.Salvaged.Read(tx, paddock.Control) != 0
+		for _, m := range p.began {
+			p.placed[m.name] = len(kv.ScanKeys(tx, schema.PlacementsOn(m.name), 1)) > 0
+		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	scanBegan, atRisk := time.Now(), 0
-	err = p.scan(p.ctx, schema.Arenas, func(k kv.Key, value []byte) {
-		id, record := schema.Number[paddock.ArenaID](k, 0), schema.Decoded[schema.Arena](value)
-		if record == nil && p.planDamaged(id) || record != nil && p.planArena(id, record, fleet) {
-			atRisk++
+	servers := rollOf(p.began)
+	if err := p.planUnhealed(servers); err != nil {
+		return err
+	}
+	for _, m := range p.began {
+		if !p.mustRead(m) {
+			continue
 		}
-	})
-	if p.scanTime = time.Since(scanBegan); err == nil {
+		if err := p.eachBatchOn(m.name, func(arenas []stored) error { return p.planAll(arenas, servers) }); err != nil {
+			return err
+		}
+	}
+	arenas, err := p.audit()
+	if err == nil {
+		err = p.planAll(arenas, servers)
+	}
+	if err != nil {
+		return err
+	}
+	atRisk, err := p.countAtRisk()
+	if err == nil {
 		p.publishPlan(atRisk)
 	}
 	return err
 }
 
-func (p *pass) planArena(id paddock.ArenaID, record *schema.Arena, fleet map[string]member) (atRisk bool) {
-	doubted := slices.Concat(record.Missed, record.Unproved)
-	short := p.isShort(record)
-	if short {
-		doubted = append(doubted, record.Copies...)
+func rollOf(fleet []member) roll {
+	byName := map[string]member{}
+	for _, m := range fleet {
+		byName[m.name] = m
 	}
-	for _, name := range doubted {
-		p.doubted[name] = true
+	return func(name string) member {
+		if m, known := byName[name]; known {
+			return m
+		}
+		return stranger(name)
 	}
-	for _, name := range record.Unproved {
-		p.unproved[name] = true
+}
+
+// mustRead reports whether the plan needs the record of every arena on the server.
+func (p *pass) mustRead(m member) bool {
+	return m.departing() && slices.ContainsFunc(p.began, member.available) || !m.whole() && slices.ContainsFunc(p.began, member.awaitsAcceptance)
+}
+
+// planUnhealed also takes those that are healed out of the table.
+func (p *pass) planUnhealed(servers roll) error {
+	var ids, stale []paddock.ArenaID
+	if err := p.scan(p.ctx, schema.Unhealed, func(k kv.Key, _ []byte) { ids = append(ids, schema.Number[paddock.ArenaID](k, 0)) }); err != nil {
+		return err
 	}
-	for _, name := range slices.Concat(record.Copies, record.Missed) {
-		p.listed[name]++
-	}
-	anyCopy := func(test func(member) bool) bool {
-		return slices.ContainsFunc(record.Copies, func(name string) bool { return test(fleet[name]) })
-	}
-	if !anyCopy(func(m member) bool {
-		return m.up && !m.standsIn() || m.whole() && !slices.Contains(record.Unproved, m.name)
-	}) {
-		p.missing = true
-	}
-	restarted := anyCopy(func(m member) bool { return m.up && m.behind() })
-	// A name that is no server's is replaced like a lost one, if there is a copy to fill another from.
-	misnamed := anyCopy(func(m member) bool { return m.name == "" }) && anyCopy(member.whole)
-	crowded := p.crowdedCopy(record.Copies, func(name string) string { return fleet[name].record.Domain }) != ""
-	var stages []*[]task
-	if record.Leaving != "" || short || crowded || misnamed || restarted || anyCopy(member.departing) {
-		stages = append(stages, &p.tasks)
-	}
-	if restarted {
-		stages = append(stages, &p.checks)
-	}
-	if len(record.Missed)+len(record.Unproved) > 0 && record.Leaving == "" {
-		if slices.ContainsFunc(record.Missed, func(name string) bool { return fleet[name].up }) {
-			stages = append(stages, &p.offers)
-		} else {
-			stages = append(stages, &p.proofs)
+	for batch := range slices.Chunk(ids, batchArenas) {
+		arenas, err := p.readBatch(p.ctx, batch)
+		if err != nil {
+			return err
+		}
+		for _, a := range arenas {
+			if p.planArena(a, servers); !p.isUnhealed(a) {
+				stale = append(stale, a.id)
+			}
 		}
 	}
-	atRisk = short || crowded || len(doubted) > 0 || anyCopy(func(m member) bool { return !m.whole() })
-	for i, stage := range stages {
-		*stage = append(*stage, task{id, atRisk && i == len(stages)-1}) // its risk ends only once
+	return p.requeue(stale)
+}
+
+// planAll follows planUnhealed, and adds to that table what it should have had.
+func (p *pass) planAll(arenas []stored, servers roll) error {
+	var unqueued []paddock.ArenaID
+	for _, a := range arenas {
+		if _, seen := p.seen[a.id]; seen {
+			continue
+		}
+		if p.planArena(a, servers); p.isUnhealed(a) {
+			unqueued = append(unqueued, a.id)
+		}
 	}
-	return atRisk
+	return p.requeue(unqueued)
+}
+
+func (p *pass) planArena(a stored, servers roll) {
+	if a.damaged {
+		p.planDamaged(a.id)
+	}
+	if a.record == nil {
+		return
+	}
+	short, hasGoodCopy, atRisk := isShort(a.record, p.Copies), false, isUnhealed(a.record, servers, p.Copies)
+	for _, c := range a.record.Copies {
+		m := servers(c.Server)
+		p.placed[m.name] = true
+		if short || c.State != schema.Whole {
+			p.doubted[m.name] = true
+		}
+		switch c.State {
+		case schema.Missed:
+			continue
+		case schema.Behind, schema.Suspect:
+			p.lagging[m.name]++
+			fallthrough
+		case schema.Unproved:
+			p.unproved[m.name] = true
+		}
+		hasGoodCopy = hasGoodCopy || m.up && !m.standsIn() || m.whole() && c.State == schema.Whole
+		atRisk = atRisk || !m.whole()
+	}
+	p.seen[a.id], p.missing = atRisk, p.missing || !hasGoodCopy
+	if next := nextStep(a.record, servers, p.Copies, moving); next.stage != healed {
+		p.tasks[next.stage] = append(p.tasks[next.stage], task{arena: a.id, atRisk: atRisk})
+		p.planned++
+	}
 }
 
 // planDamaged leaves a record that does not decode for fsck. It might list any server, so none
 // can be called caught up or empty. The other arenas are healed all the same.
-func (p *pass) planDamaged(id paddock.ArenaID) (atRisk bool) {
+func (p *pass) planDamaged(id paddock.ArenaID) {
 	p.damaged = fmt.Errorf(`arena %d has a record that needs "paddock fsck --repair": %w`, id, paddock.ErrCorrupt)
+	p.seen[id] = slices.ContainsFunc(p.began, func(m member) bool { return !m.whole() })
 	for _, m := range p.began {
-		p.listed[m.name]++
-		p.unmerged[m.name], atRisk = true, atRisk || !m.whole()
+		p.placed[m.name] = true
 	}
-	return atRisk
 }
 
-func (p *pass) planned() int { return len(p.tasks) + len(p.checks) + len(p.offers) + len(p.proofs) }
+// countAtRisk adds the arenas on servers that are down or behind to those that the plan has seen. It reads no record.
+func (p *pass) countAtRisk() (int, error) {
+	var ids []paddock.ArenaID
+	for _, m := range p.began {
+		if m.whole() || m.saidAt.IsZero() || p.mustRead(m) {
+			continue
+		}
+		more, err := p.placedOn(p.ctx, m.name, maxCounted-len(ids))
+		if err != nil {
+			return 0, err
+		}
+		ids = append(ids, more...)
+	}
+	slices.Sort(ids)
+	count := len(slices.DeleteFunc(slices.Compact(ids), func(id paddock.ArenaID) bool { return p.seen[id] }))
+	for atRisk := range maps.Values(p.seen) {
+		if atRisk {
+			count++
+		}
+	}
+	return count, nil
+}
 
 func (p *pass) publishPlan(atRisk int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.healer.atRisk, p.healer.healed, p.healer.pending = atRisk, 0, p.planned()
+	p.healer.atRisk, p.healer.healed, p.healer.pending = atRisk, 0, p.planned
 	p.healer.unsound = 0
 	if p.damaged != nil {
 		p.healer.pending++
 	}
 	for _, then := range p.began {
 		if m := p.members[then.name]; m != nil && m.passedOverSince(then) {
-			m.empty = p.listed[m.name] == 0 && p.keepForRepair(then) == nil
+			m.empty = !p.placed[m.name] && p.keepForRepair(then) == nil
 		}
 	}
 	for name, m := range p.members {
-		m.doubted = p.doubted[name]
+		m.doubted = p.doubted[name] || m.hasUnstoredNews()
 	}
 	select {
 	case <-p.healer.scanned:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // A merge compares ranges, and not bytes. It cannot tell a sound copy from one that is rotten, cut
@@ -17,19 +18,24 @@ import (
 //	A copy is whole once it has been read, and every piece that files have in the arena has
 //	matched its checksums there or been mended from another copy.
 //
-// A server has caught up, and a new copy counts, only after that. Another copy is dropped only if
+// A block server stores the checksums of what it has so matched or been sent. They stand for a reading only
+// after a restart on a disk that is as the server left it (news.go), and never before a copy is dropped.
+//
+// A server has caught up, and a new copy counts, only after a proof. Another copy is dropped only if
 // the listed ones are whole, or if it has been read and has nothing better. Its server is drained,
 // or forgotten, only if they are whole.
 
 // These are how Pieces says why a proof did not hold.
 var (
-	ErrUnsealed        = errors.New("its writer may yet publish more, so it cannot be checked until it is sealed")
+	ErrUnsealed = errors.New("its writer may yet publish more, so it cannot be checked until it is sealed")
+	// ErrUnlike is ErrUnsealed for copies that differ, or cannot be read, where no file has checksums yet.
+	ErrUnlike          = fmt.Errorf("its copies differ, and %w", ErrUnsealed)
 	ErrSilentPartition = fmt.Errorf("a check needs every partition: %w", paddock.ErrUnavailable)
 	// ErrUnmendable says that all was mended that could be, and that a listed copy still lacks something.
 	ErrUnmendable = errors.New("its copies cannot be made whole")
 )
 
-// Pieces knows the checksums that files have for an arena's pieces, which block servers do not.
+// Pieces knows the checksums that files have for an arena's pieces.
 type Pieces interface {
 	// Published reports whether some file has these bytes of an arena, with these checksums.
 	Published(ctx context.Context, part schema.Piece) (bool, error)
@@ -54,50 +60,67 @@ type Proof struct {
 	Undisturbed bool
 	// Retry says that a proof which fails on the same piece as the last need read no more.
 	Retry bool
+	// ByStoredSums is as in block.VerifyRequest.
+	ByStoredSums bool
 }
 
 // prove checks the arena's listed copies, and stores the outcome in its record. The proof needs only its options set.
-func (p *pass) prove(id paddock.ArenaID, record *schema.Arena, proof Proof) error {
+// A copy that is Behind or Suspect gains by it only if it has just been merged.
+func (p *pass) prove(id paddock.ArenaID, record *schema.Arena, proof Proof, merged ...string) error {
 	var names []string
 	proof.Undisturbed = record.Version == 1
 	for _, name := range filled(record) {
 		if m := p.member(name); m.up {
 			names, proof.Listed = append(names, name), append(proof.Listed, m.record.Addr)
 			proof.Undisturbed = proof.Undisturbed && m.firstToken != 0 && m.firstToken <= record.Token
-		} else if m.record.State != schema.Abandoned {
+		} else if !m.abandoned() {
 			return fmt.Errorf("%s is down", name)
 		}
 	}
 	if len(names) == 0 {
 		return errors.New("none of its listed copies can be read")
 	}
-	for _, name := range record.Missed {
-		if m := p.member(name); !m.up && m.record.State != schema.Abandoned {
+	for _, name := range record.In(schema.Missed, schema.Filling) {
+		if m := p.member(name); !m.up && !m.abandoned() {
 			proof.Awaited = cmp.Or(proof.Awaited, m.name)
 		}
 	}
 	proof.Arena, proof.Record = id, record
 	outcome := p.askPieces(proof)
-	unlisted := withoutAll(record.Unproved, record.Copies) // only a damaged record has any
-	unproved := withoutAll(record.Unproved, slices.Concat(names, unlisted))
-	if leavesUnproved(outcome) {
-		unproved = withAll(unproved, names)
+	if proof.leavesUnproved(outcome) {
 		p.doubt(names...)
 	} else if outcome != nil {
 		return outcome
 	}
-	if !slices.Equal(unproved, record.Unproved) {
-		if err := p.amend(id, record.Version, func(stored *schema.Arena) { stored.Unproved = unproved }); err != nil {
-			return err
+	before := slices.Clone(record.Copies)
+	judge := func(_ kv.Tx, stored *schema.Arena) {
+		for i, c := range stored.Copies {
+			if slices.Contains(names, c.Server) && slices.Contains(before, c) {
+				stored.Copies[i] = afterProof(c, outcome == nil, slices.Contains(merged, c.Server))
+			}
 		}
-		record.Unproved = unproved
 	}
-	return outcome
+	if judge(nil, record); slices.Equal(record.Copies, before) {
+		return outcome
+	}
+	return cmp.Or(p.amend(id, record.Version, judge), outcome)
 }
 
-// leavesUnproved reports whether a proof has read and mended all that is published, and still does not hold.
-func leavesUnproved(outcome error) bool {
-	return errors.Is(outcome, ErrUnmendable) || errors.Is(outcome, ErrUnsealed)
+// afterProof returns what becomes of a copy that a proof has covered.
+func afterProof(c schema.Copy, held, merged bool) schema.Copy {
+	if merged || c.State == schema.Unproved && held {
+		c = schema.Copy{Server: c.Server, State: schema.Whole}
+	}
+	if !held {
+		toBeRead(&c)
+	}
+	return c
+}
+
+// leavesUnproved reports whether the proof has mended all that is published, and still does not hold.
+// One by stored checksums that only waits for a seal has found no reason to read, and is simply tried again.
+func (proof Proof) leavesUnproved(outcome error) bool {
+	return errors.Is(outcome, ErrUnmendable) || errors.Is(outcome, ErrUnlike) || errors.Is(outcome, ErrUnsealed) && !proof.ByStoredSums
 }
 
 // askPieces asks for a seal if the proof needs one: an idle writer would take a minute. Once a partition
@@ -119,19 +142,10 @@ func (p *pass) askPieces(proof Proof) error {
 	return err
 }
 
-// doubt has the servers shown as catching up until the next scan, which goes by what is stored.
+// doubt has the servers shown as catching up until the next plan, which goes by what is stored.
 func (p *pass) doubt(names ...string) {
 	p.rescan.Store(true)
 	for _, name := range names {
 		p.change(name, func(m *member) { m.doubted = true })
 	}
-}
-
-// withAll returns the names that are in either list, in order.
-func withAll(names, more []string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(names, more))))
-}
-
-func withoutAll(names, unwanted []string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(unwanted, name) })
 }

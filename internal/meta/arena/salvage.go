@@ -12,13 +12,13 @@ import (
 //
 // Block servers still have the arenas and tokens that were forgotten, so their numbers are skipped.
 // An arena that seems spare may have been written beyond its seal since, so none is lent again.
-// Copies may have moved since, so every block server has to catch up.
+// Copies may have moved since, so every block server has to catch up, and to have all its copies read.
 func Salvaged(tx kv.Tx, leap kv.Leap) {
 	schema.LastToken.Set(tx, paddock.Control, leap(schema.LastToken.Read(tx, paddock.Control)))
 	skipThrough(tx, leap(schema.LastArena.Read(tx, paddock.Control)))
 	kv.ScanAll(tx, schema.BlockServers.In(paddock.Control), func(k kv.Key, value []byte) {
 		if record := schema.Decoded[schema.BlockServer](value); record != nil {
-			record.Boot = 0
+			record.Boot, record.Judged, record.Suspect = 0, 0, true
 			schema.Put(tx, k, record)
 		}
 	})
@@ -27,7 +27,7 @@ func Salvaged(tx kv.Tx, leap kv.Leap) {
 		tx.Delete(k)
 		if record := schema.Decoded[schema.Arena](tx.Get(schema.ArenaKey(id))); record != nil && record.Owner == 0 {
 			Retire(tx, id, record)
-			schema.Put(tx, schema.ArenaKey(id), record)
+			schema.PutArena(tx, id, record)
 		}
 	})
 }

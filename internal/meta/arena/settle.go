@@ -43,7 +43,7 @@ func tenuresOf(tx kv.Tx, e paddock.Epoch, through paddock.Token) (tenures []tenu
 	for _, row := range schema.Scan[schema.Tenure](tx, rows, math.MaxInt32) {
 		lent := tenure{tenureID: tenureID{e, schema.Number[paddock.Token](row.Key, 1)}, Tenure: *row.Record}
 		if lent.arena = getArena(tx, lent.Arena); lent.arena != nil {
-			lent.addrs = addrsOf(tx, lent.arena.Copies)
+			lent.addrs = addrsOf(tx, lent.arena.Listed())
 		}
 		tenures = append(tenures, lent)
 	}
@@ -174,7 +174,7 @@ func (t *term) endTenure(lent tenure) error {
 		return err
 	}
 	if !closed.Uninterrupted && lent.arena != nil { // checkLastWrites finds the arena by its tenure
-		for _, name := range lent.arena.Copies {
+		for _, name := range lent.arena.Listed() {
 			t.probe(t.ctx, name)
 		}
 	}
@@ -195,18 +195,18 @@ func (t *term) endTenure(lent tenure) error {
 			return errStale
 		}
 		record.Owner = 0
-		if handedOn = closed.Uninterrupted && !claimed && record.Leaving == "" && next+minSpareBytes <= block.ArenaBytes; handedOn {
+		if handedOn = closed.Uninterrupted && !claimed && !isMoving(record) && next+minSpareBytes <= block.ArenaBytes; handedOn {
 			record.Sealed = next
 			tx.Put(schema.SpareKey(lent.Arena), kv.CounterValue(1))
 			tx.Add(schema.SweepKey(lent.Arena), 1)
 		} else {
 			Retire(tx, lent.Arena, record)
 		}
-		schema.Put(tx, schema.ArenaKey(lent.Arena), record)
+		schema.PutArena(tx, lent.Arena, record)
 		return nil
 	})
 	if err == nil && handedOn {
-		t.addSpare(spare{lent.Arena, lent.arena.Copies})
+		t.addSpare(spare{lent.Arena, lent.arena.Listed()})
 	}
 	return err
 }
@@ -260,7 +260,7 @@ func (t *term) reviewSpares() error {
 	var spares []spare
 	for i, record := range records {
 		if record != nil && record.Owner == 0 {
-			spares = append(spares, spare{ids[i], record.Copies})
+			spares = append(spares, spare{ids[i], record.Listed()})
 		}
 	}
 	t.mu.Lock()

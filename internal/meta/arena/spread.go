@@ -47,20 +47,21 @@ func (p *pass) donate(donor member, excess map[string]int64) error {
 	var moveErr error
 	err := p.eachCopy(donor, func(listed block.Listed, record *schema.Arena) bool {
 		size := int64(listed.LiveBytes)
-		if size == 0 || record == nil || record.Leaving != "" || !slices.Contains(record.Copies, donor.name) {
+		if size == 0 || record == nil || isMoving(record) || !record.Lists(donor.name) {
 			return true
 		}
 		// Evenness is no reason to leave an arena on disks that may all be mount points: see standin.go.
-		isSafe := !donor.established() || slices.ContainsFunc(without(record.Copies, donor.name), func(name string) bool { return p.member(name).established() })
+		isSafe := !donor.established() || slices.ContainsFunc(without(record.Listed(), donor.name), func(name string) bool { return p.member(name).established() })
 		record, err := p.beginMove(listed.Arena, record, donor.name, func(m member) bool {
 			return (isSafe || m.established()) && m.record.Owed && excess[m.name] < 0 && size < excess[donor.name]-excess[m.name]
 		})
 		if err == nil && record != nil {
+			joining := p.member(record.In(schema.Filling)[0])
 			p.mu.Lock()
 			excess[donor.name] -= size
-			excess[record.Copies[len(record.Copies)-1]] += size
+			excess[joining.name] += size
 			p.mu.Unlock()
-			_, err = p.finishMove(listed.Arena, record)
+			err = p.finishMove(joining, listed.Arena, record)
 		}
 		if !errors.Is(err, errNoRoom) {
 			moveErr = err

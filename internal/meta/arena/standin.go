@@ -85,37 +85,58 @@ func (t *term) tallyLoop() {
 	isNoted := func(m member) bool {
 		return m.said.Boot == 0 || !m.sameDisk() || m.isUnchecked() || m.said.Tally == m.record.Tally && !m.wentBack()
 	}
+	var earlier lending
 	for wait.For(t.ctx, tallyPause) {
 		unnoted := slices.DeleteFunc(t.fleet(), isNoted)
 		if len(unnoted) == 0 {
 			continue
 		}
 		// If either step fails, the next round tries again.
-		t.update(t.ctx, func(tx kv.Tx) error {
+		var latest paddock.Token
+		err := t.update(t.ctx, func(tx kv.Tx) error {
+			latest = paddock.Token(kv.Counter(kv.Peek(tx, schema.LastToken.Key(paddock.Control))))
 			for _, m := range unnoted {
 				record := getServer(tx, m.name)
 				if m = t.member(m.name); record != nil && record.Disk == m.said.Disk {
 					m.noteDisk(record)
+					m.noteQuiet(record, earlier)
 					schema.Put(tx, schema.BlockServerKey(m.name), record)
 				}
 			}
 			return nil
 		})
-		t.reload(t.ctx)
+		if t.reload(t.ctx); err == nil {
+			earlier = lending{latest, time.Now()}
+		}
+	}
+}
+
+// A lending is the last token that had been given out at some time.
+type lending struct {
+	token paddock.Token
+	at    time.Time
+}
+
+// noteQuiet goes with the storing of a tally. A tenure that was lent well before the server
+// gave it, and was not open there, is over, so the tally counts all that was written in it.
+func (m member) noteQuiet(s *schema.BlockServer, earlier lending) {
+	if s.Boot == m.said.Boot && m.upAt.After(earlier.at.Add(openTimeout)) {
+		s.ChangedFrom = max(s.ChangedFrom, min(earlier.token+1, cmp.Or(m.said.OldestToken, everyToken)))
 	}
 }
 
 // keepSureCopy fails if a copy that is no longer listed must stay, because the listed ones are on disks that may not.
 // It lists that copy again in the place of another, if it can.
 func (p *pass) keepSureCopy(stray member, id paddock.ArenaID, record *schema.Arena) error {
+	listed := record.Listed()
 	findCopy := func(test func(member) bool) int {
-		return slices.IndexFunc(record.Copies, func(name string) bool { return test(p.member(name)) })
+		return slices.IndexFunc(listed, func(name string) bool { return test(p.member(name)) })
 	}
-	if stray.standsIn() || len(record.Copies) == 0 || findCopy(member.established) >= 0 {
+	if stray.standsIn() || len(listed) == 0 || findCopy(member.established) >= 0 {
 		return nil
 	}
-	if stray.established() && record.Leaving == "" {
-		leaving := record.Copies[max(0, findCopy(func(m member) bool { return m.record.Domain == stray.record.Domain }))]
+	if stray.established() && !isMoving(record) {
+		leaving := listed[max(0, findCopy(func(m member) bool { return m.record.Domain == stray.record.Domain }))]
 		if _, err := p.beginMove(id, record, leaving, func(m member) bool { return m.name == stray.name }); !errors.Is(err, errNoRoom) {
 			p.rescan.Store(true)
 			return cmp.Or(err, errPutOff)
@@ -127,15 +148,13 @@ func (p *pass) keepSureCopy(stray member, id paddock.ArenaID, record *schema.Are
 	return nil
 }
 
-// awaitsSureCopy reports whether a lost server may have the arena's only copy on a disk that is sure to stay.
-func (p *pass) awaitsSureCopy(lost member, record *schema.Arena) bool {
-	return !lost.record.StandIn && !slices.ContainsFunc(record.Copies, func(name string) bool { return !p.member(name).standsIn() })
-}
+// awaitsAcceptance reports whether the server has caught up on a disk that may be accepted as its own.
+func (m member) awaitsAcceptance() bool { return m.whole() && m.record.StandIn && !m.isBare() }
 
-// acceptDisk ends the standing in of a server that had caught up before the scan, if that found it to lack nothing.
+// acceptDisk ends the standing in of a server that had caught up before the plan, if that found it to lack nothing.
 // While other disks are missing, this one may be late for the same reason, and merely have held little.
 func (p *pass) acceptDisk(m member) error {
-	if !m.whole() || !m.record.StandIn || m.isBare() || p.unproved[m.name] || p.missing {
+	if !m.awaitsAcceptance() || p.unproved[m.name] || p.missing {
 		return nil
 	}
 	return p.changeServer(m.name, func(s *schema.BlockServer) {

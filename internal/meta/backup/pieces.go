@@ -58,7 +58,7 @@ func (r *reading) readAll(ctx context.Context) error {
 	r.holders = map[paddock.ArenaID][]string{}
 	err := scan(ctx, r.source, schema.Arenas.In(paddock.Control), func(k kv.Key, value []byte) {
 		if record := schema.Decoded[schema.Arena](value); record != nil {
-			r.holders[schema.Number[paddock.ArenaID](k, 0)] = record.Copies
+			r.holders[schema.Number[paddock.ArenaID](k, 0)] = record.Listed()
 		}
 	})
 	if err != nil {

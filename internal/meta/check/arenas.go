@@ -96,7 +96,7 @@ func (a *arenaSurvey) holders() []string {
 
 // listsNoServer reports whether the record gives the healer no copy to start from.
 func listsNoServer(record *schema.Arena, l arena.Layout) bool {
-	return !slices.ContainsFunc(record.Copies, func(name string) bool { _, known := l.Addrs[name]; return known })
+	return !slices.ContainsFunc(record.Listed(), func(name string) bool { _, known := l.Addrs[name]; return known })
 }
 
 func (x *examination) arena(ctx context.Context, a *arenaSurvey) error {
@@ -197,15 +197,15 @@ func (q *inquiry) arena(k kv.Key, holders []string) {
 	retire := func() {
 		record.Owner = 0
 		arena.Retire(q.tx, id, record)
-		schema.Put(q.tx, k, record)
+		schema.PutArena(q.tx, id, record)
 	}
 	switch {
 	case record == nil:
 		// The version must pass any that a block server remembers.
-		record = &schema.Arena{Copies: holders, Version: 1 << 32}
+		record = &schema.Arena{Copies: unprovedOn(holders), Version: 1 << 32}
 		q.find(UnrecordedArena, retire, "files use arena %d, on %v, but it has no record", id, holders).Sound = holders
 	case len(holders) > 0 && listsNoServer(record, arena.ReadLayout(q.tx)):
-		record = &schema.Arena{Copies: holders, Version: record.Version + 1<<32}
+		record = &schema.Arena{Copies: unprovedOn(holders), Version: record.Version + 1<<32}
 		q.find(UnrecordedArena, retire, "arena %d is on %v, but its record lists no block server", id, holders).Sound = holders
 	case record.Owner == 0:
 		q.find(UnfinishedFence, retire, "arena %d has no owner, but has bytes beyond its seal", id)
@@ -213,5 +213,32 @@ func (q *inquiry) arena(k kv.Key, holders []string) {
 		if epoch := schema.Decoded[schema.Epoch](q.tx.Get(schema.EpochKey(record.Owner))); epoch == nil || epoch.State == schema.Fenced {
 			q.find(UnfinishedFence, retire, "arena %d will never be taken back from epoch %d", id, record.Owner)
 		}
+	}
+}
+
+// unprovedOn returns copies that have only been found, which brings them to the healer's notice.
+func unprovedOn(servers []string) (copies []schema.Copy) {
+	for _, server := range servers {
+		copies = append(copies, schema.Copy{Server: server, State: schema.Unproved})
+	}
+	return copies
+}
+
+// indexed is the rule that the healer can find an arena by each of its servers, and by any copy that is not whole.
+func (q *inquiry) indexed(id paddock.ArenaID, record *schema.Arena) {
+	if schema.IndexedBelow.Read(q.tx, paddock.Control) != schema.AllIndexed {
+		return // the healer is still entering those of an older format
+	}
+	if slices.ContainsFunc(schema.IndexKeys(id, record), func(k kv.Key) bool { return q.tx.Get(k) == nil }) {
+		q.find(WrongIndex, func() { schema.IndexArena(q.tx, id, record) }, "arena %d is missing from an index of copies", id)
+	}
+}
+
+// indexRow is the rule that a server's index has only arenas with a copy there. A damaged record is for another rule.
+func (q *inquiry) indexRow(k kv.Key) {
+	server, id := schema.PlacementOf(k)
+	value := q.tx.Get(schema.ArenaKey(id))
+	if record := schema.Decoded[schema.Arena](value); value == nil || record != nil && (record.CopyOn(server) == nil || schema.PlacementKey(server, id) != k) {
+		q.find(WrongIndex, func() { q.tx.Delete(k) }, "the index of %q has arena %d, which has no copy there", server, id)
 	}
 }

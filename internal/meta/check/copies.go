@@ -114,7 +114,7 @@ func (x *examination) settledVerdict(ctx context.Context, s *sighting) (v verdic
 	}
 	var missed []string
 	if record := s.Arenas[s.piece.Arena]; record != nil {
-		missed = record.Missed
+		missed = record.In(schema.Missed)
 	}
 	healing, err := x.healingDuring(ctx, s.Layout, slices.Concat(s.FullCopies(s.piece.Arena), missed), look)
 	if err == nil && len(v.sound) == 0 {

@@ -171,6 +171,10 @@ var damages = []damage{
 	}},
 	{name: "arena without its record", kind: check.UnrecordedArena, plant: func(f *farm) { f.remove(schema.ArenaKey(f.piece("top").Arena)) }},
 	{name: "arena whose record does not decode", kind: check.BadRecord, plant: func(f *farm) { f.putBytes(schema.ArenaKey(f.piece("top").Arena), garbage) }},
+	{name: "copy that its server's index lacks", kind: check.WrongIndex, plant: func(f *farm) {
+		f.remove(schema.PlacementKey(f.copies("top")[0].Name, f.piece("top").Arena))
+	}},
+	{name: "index row of no copy", kind: check.WrongIndex, plant: func(f *farm) { f.putBytes(schema.PlacementKey("block1", 500), kv.CounterValue(1)) }},
 	{name: "arena that only a block server knows", kind: check.StrayArena, plant: func(f *farm) {
 		boot := call(f, f.Blocks[0], block.Describe, nothing).Boot
 		call(f, f.Blocks[0], block.Open, &block.OpenRequest{Boot: boot, Arena: 777, Token: 777, Holder: "admin"})

@@ -239,7 +239,7 @@ func (f *farm) ownerKey(name string) kv.Key {
 
 // copies returns the block servers that hold the file's first piece.
 func (f *farm) copies(name string) (servers []*sim.BlockServer) {
-	for _, server := range get[schema.Arena](f, schema.ArenaKey(f.piece(name).Arena)).Copies {
+	for _, server := range get[schema.Arena](f, schema.ArenaKey(f.piece(name).Arena)).Listed() {
 		var n int
 		fmt.Sscanf(server, "block%d", &n)
 		servers = append(servers, f.Blocks[n-1])

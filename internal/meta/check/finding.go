@@ -33,6 +33,7 @@ var kinds = [...]struct {
 	UnfinishedFence:       {"unfinished fence", true},
 	UnfinishedTransaction: {"unfinished transaction", false},
 	UnrecordedArena:       {"unrecorded arena", false},
+	WrongIndex:            {"wrong index", true},
 	BadCopy:               {"bad copy", true},
 	LostData:              {"lost data", false},
 	StrayArena:            {"stray arena", true},

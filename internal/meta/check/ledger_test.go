@@ -11,7 +11,7 @@ import (
 )
 
 var ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Counters, schema.Epochs,
-	schema.LatestEpochs, schema.Arenas, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs}
+	schema.LatestEpochs, schema.Arenas, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Placements}
 
 // The server is restarted on the damage, since what it has in memory could hide it.
 func TestAnyRowOfTheLedgerCanBeGarbledAndCostsNoFile(t *testing.T) {

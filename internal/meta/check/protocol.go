@@ -53,6 +53,7 @@ const (
 	UnfinishedFence                   // a fence is recorded, but not in force everywhere
 	UnfinishedTransaction             // a transaction is half done, and no leader can finish it
 	UnrecordedArena                   // files use an arena that only block servers know
+	WrongIndex                        // the healer's indexes differ from an arena's record
 	BadCopy                           // a copy of a piece is missing or corrupt, and another is sound
 	LostData                          // no copy of a piece is sound
 	StrayArena                        // only block servers know an arena, and nothing uses it

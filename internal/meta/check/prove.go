@@ -112,6 +112,8 @@ func (r *Rescuer) provePieces(ctx context.Context, proof arena.Proof, owners []k
 	if err != nil {
 		return nil, err
 	}
+	// Only a reading shows that a piece which was given up has come back.
+	proof.ByStoredSums = proof.ByStoredSums && !slices.ContainsFunc(holdings, func(h holding) bool { return h.owner.Lost })
 	flaws, err := r.mendAll(ctx, proof, holdings)
 	if err != nil {
 		return nil, err
@@ -155,7 +157,7 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []fla
 	if s.salvaged && !proof.Away && !slices.ContainsFunc(flaws, func(f flaw) bool { return f.held }) {
 		excused = true // likewise, once its whole arena was dropped; fsck will name the file
 	}
-	// To delete a file as advised is to give it up, since the trash cannot be emptied by hand.
+	// To delete a file as advised is to give it up, even while the trash has it.
 	// But any user can delete, and restore, so that gives up no server which may have the file.
 	isGivenUp := s.deleted && r.calledLost.Contains(s.owner.Inode) && proof.Awaited == ""
 	excused = excused || isGivenUp

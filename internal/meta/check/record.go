@@ -45,6 +45,8 @@ var forms = [256]form{
 	schema.Epochs:          {1, false, decodes[schema.Epoch]},
 	schema.LatestEpochs:    {0, true, kv.IsCounter},
 	schema.Arenas:          {1, false, decodes[schema.Arena]},
+	schema.Placements:      {0, true, kv.IsCounter},
+	schema.Unhealed:        {1, false, kv.IsCounter},
 	schema.Tenures:         {2, false, decodes[schema.Tenure]},
 	schema.Spares:          {1, false, kv.IsCounter},
 	schema.BlockServers:    {0, true, decodes[schema.BlockServer]},
@@ -59,7 +61,7 @@ var (
 	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.UnkeptDeletes, schema.Subdirectories,
 		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes, schema.TrashEntries, schema.IncompleteFiles}
 	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Runners, schema.OpenIntents, schema.TrashPolicies, schema.Counters,
-		schema.Epochs, schema.LatestEpochs, schema.MountNames, schema.Arenas, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
+		schema.Epochs, schema.LatestEpochs, schema.MountNames, schema.Arenas, schema.Placements, schema.Unhealed, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
 )
 
 func inodeOf(k kv.Key) paddock.Inode { return schema.Number[paddock.Inode](k, 0) }
@@ -108,6 +110,10 @@ func (q *inquiry) record(k kv.Key, value []byte) {
 		q.trashEntry(k, schema.Decoded[schema.TrashEntry](value))
 	case table == schema.OpenIntents:
 		q.intent(k)
+	case table == schema.Arenas:
+		q.indexed(arenaOf(k), schema.Decoded[schema.Arena](value))
+	case table == schema.Placements:
+		q.indexRow(k)
 	case table == schema.DeadPieces:
 		if q.tx.Get(schema.OwnerKey(k.Partition(), arenaOf(k), schema.Number[uint64](k, 1))) != nil {
 			q.find(WronglyCondemned, func() { q.tx.Delete(k) }, "arena %d has a piece at %d that is both owned and dead", arenaOf(k), schema.Number[uint64](k, 1))

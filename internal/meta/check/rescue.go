@@ -65,7 +65,7 @@ func (r *Rescuer) compare(ctx context.Context, id paddock.ArenaID, part block.Ra
 		return err
 	}
 	if len(fetched.Unreadable) > 0 {
-		return arena.ErrUnsealed
+		return arena.ErrUnlike
 	}
 	request, data := &block.VerifyRequest{}, bytes.NewBuffer(fetched.Data)
 	for _, held := range fetched.Ranges {
@@ -77,7 +77,7 @@ func (r *Rescuer) compare(ctx context.Context, id paddock.ArenaID, part block.Ra
 			return err
 		}
 		if len(verdict.Corrupt)+len(verdict.Missing) > 0 {
-			return arena.ErrUnsealed
+			return arena.ErrUnlike
 		}
 	}
 	return nil
@@ -138,7 +138,7 @@ type flaw struct {
 
 // mendAll has each listed copy check the pieces, and take those that are bad or missing from any other copy.
 func (r *Rescuer) mendAll(ctx context.Context, proof arena.Proof, holdings []holding) (flaws []flaw, err error) {
-	request := &block.VerifyRequest{}
+	request := &block.VerifyRequest{ByStoredSums: proof.ByStoredSums}
 	for _, h := range holdings {
 		request.Pieces = append(request.Pieces, *h.piece)
 	}

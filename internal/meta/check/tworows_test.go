@@ -99,7 +99,7 @@ func TestFsckWaitsForNothingThatOnlyItCanMend(t *testing.T) {
 		return func(f *farm) { edit(f, schema.ArenaKey(f.piece("top").Arena), func(a *schema.Arena) { change(f, a) }) }
 	}
 	unlisted := func(f *farm, a *schema.Arena) []string {
-		return slices.DeleteFunc([]string{"block1", "block2", "block3"}, func(name string) bool { return slices.Contains(a.Copies, name) })
+		return slices.DeleteFunc([]string{"block1", "block2", "block3"}, func(name string) bool { return a.Lists(name) })
 	}
 	for name, c := range map[string]struct {
 		plant func(*farm)
@@ -113,14 +113,21 @@ func TestFsckWaitsForNothingThatOnlyItCanMend(t *testing.T) {
 			value := schema.Encode(get[schema.Arena](f, k))
 			f.putBytes(k, value[:len(value)/2])
 		}},
-		"a record of no arena":        {plant: func(f *farm) { f.putBytes(schema.ArenaKey(500), garbage) }},
-		"a record of no copies":       {plant: record(func(_ *farm, a *schema.Arena) { a.Copies = nil })},
-		"a move with no copies":       {plant: record(func(_ *farm, a *schema.Arena) { a.Copies, a.Leaving = nil, "block1" })},
-		"a record of unknown servers": {plant: record(func(_ *farm, a *schema.Arena) { a.Copies = []string{"x", "y"} })},
-		"a move off no server":        {plant: record(func(_ *farm, a *schema.Arena) { a.Leaving = "x" })},
-		"a missed server unknown":     {plant: record(func(_ *farm, a *schema.Arena) { a.Missed = []string{"x"} })},
-		"an unproved copy unlisted":   {plant: record(func(f *farm, a *schema.Arena) { a.Unproved = unlisted(f, a) })},
-		"an owner that never was":     {plant: record(func(_ *farm, a *schema.Arena) { a.Owner = 900 })},
+		"a record of no arena":  {plant: func(f *farm) { f.putBytes(schema.ArenaKey(500), garbage) }},
+		"a record of no copies": {plant: record(func(_ *farm, a *schema.Arena) { a.Copies = nil })},
+		"a move with no copies": {plant: record(func(_ *farm, a *schema.Arena) {
+			a.Copies = []schema.Copy{{Server: "block1", State: schema.Filling, Replaces: "block1"}}
+		})},
+		"a record of unknown servers": {plant: record(func(_ *farm, a *schema.Arena) { a.Copies = schema.WholeCopies("x", "y") })},
+		"a move off no server":        {plant: record(func(_ *farm, a *schema.Arena) { a.Copies[1].State, a.Copies[1].Replaces = schema.Filling, "x" })},
+		"a missed server unknown": {plant: record(func(_ *farm, a *schema.Arena) {
+			a.Copies = append(a.Copies, schema.Copy{Server: "x", State: schema.Missed})
+		})},
+		"an unproved copy never made": {plant: record(func(f *farm, a *schema.Arena) {
+			a.Copies = append(a.Copies, schema.Copy{Server: unlisted(f, a)[0], State: schema.Unproved})
+		})},
+		"a copy in no known state": {plant: record(func(_ *farm, a *schema.Arena) { a.Copies[0].State = 99 })},
+		"an owner that never was":  {plant: record(func(_ *farm, a *schema.Arena) { a.Owner = 900 })},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withFarm(t, 1, func(f *farm) {

@@ -184,7 +184,7 @@ func (c *compactor) empty(ctx context.Context, id paddock.ArenaID) error {
 
 // anyCopy reports whether one of the arena's servers says that of itself.
 func (c *compactor) anyCopy(ctx context.Context, l arena.Layout, id paddock.ArenaID, test func(*block.Description) bool) bool {
-	return slices.ContainsFunc(l.Arenas[id].Copies, func(server string) bool {
+	return slices.ContainsFunc(l.Arenas[id].Listed(), func(server string) bool {
 		said, err := ask(ctx, c.reclaimer, l, server, block.Describe, &wire.Empty{})
 		return err == nil && test(said)
 	})
@@ -195,7 +195,7 @@ func (c *compactor) reach(ctx context.Context, l arena.Layout, id paddock.ArenaI
 	record := l.Arenas[id]
 	reach := record.Sealed
 	if c.eager && record.Owner != 0 && record.Owner != c.epoch {
-		for _, server := range record.Copies {
+		for _, server := range record.Listed() {
 			if survey, err := ask(ctx, c.reclaimer, l, server, block.FullSurvey, &block.SurveyRequest{Arena: id}); err == nil && len(survey.Held) > 0 {
 				reach = max(reach, survey.Held[len(survey.Held)-1].To) // any one copy may lag
 			}
@@ -258,7 +258,7 @@ func oneLoad(rows []kv.Pair) (pieces []block.Range, used int) {
 func (c *compactor) moveFromAnyCopy(ctx context.Context, l arena.Layout, p paddock.Partition, load block.ArenaRanges) error {
 	ctx, cancel := context.WithTimeout(ctx, movePatience)
 	defer cancel()
-	for _, server := range l.Arenas[load.Arena].Copies {
+	for _, server := range l.Arenas[load.Arena].Listed() {
 		fetched, err := ask(ctx, c.reclaimer, l, server, block.Fetch, &load)
 		if err != nil || len(fetched.Data) == 0 || len(fetched.Unreadable) > 0 {
 			continue

@@ -52,8 +52,7 @@ func (r *reclaimer) discard(ctx context.Context, l arena.Layout, arenas []block.
 	shares := map[string][]block.ArenaRanges{}
 	for _, ranges := range arenas {
 		if record := l.Arenas[ranges.Arena]; record != nil {
-			unlisted := slices.DeleteFunc(slices.Clone(record.Missed), func(server string) bool { return slices.Contains(record.Copies, server) })
-			for _, server := range slices.Concat(record.Copies, unlisted) {
+			for _, server := range record.Servers() {
 				shares[server] = append(shares[server], ranges)
 			}
 		}
@@ -75,12 +74,12 @@ func (r *reclaimer) discard(ctx context.Context, l arena.Layout, arenas []block.
 	outcomes := map[paddock.ArenaID]outcome{}
 	for server, reply := range replies {
 		if freed.Add(float64(reply.FreedBytes)); since[server] != nil && since[server].Boot == reply.Boot {
-			isUnlisted := func(ranges block.ArenaRanges) bool { return !slices.Contains(l.Arenas[ranges.Arena].Copies, server) }
+			isUnlisted := func(ranges block.ArenaRanges) bool { return !l.Arenas[ranges.Arena].Lists(server) }
 			recordDiscards(outcomes, slices.DeleteFunc(shares[server], isUnlisted), reply)
 		}
 	}
 	for id, outcome := range outcomes {
-		cramped := slices.ContainsFunc(l.Arenas[id].Copies, func(server string) bool { return since[server] != nil && isCramped(since[server]) })
+		cramped := slices.ContainsFunc(l.Arenas[id].Listed(), func(server string) bool { return since[server] != nil && isCramped(since[server]) })
 		r.candidates.consider(id, l.Arenas[id], outcome.left, cramped)
 	}
 	return outcomes

@@ -149,7 +149,7 @@ func (r *reclaimer) discardDead(ctx context.Context, request *DeadRequest) (*wir
 		}
 		outcome := outcomes[id]
 		empty := outcome.left.LiveBytes == 0 && is.Owner == 0
-		return outcome.confirmed == len(was.Copies) && slices.Equal(was.Copies, is.Copies) && !empty
+		return outcome.confirmed == len(was.Listed()) && slices.Equal(was.Listed(), is.Listed()) && !empty
 	})
 	if err := r.requestSweeps(ctx, unfinished); err != nil {
 		return nil, fmt.Errorf("request sweeps: %w", err)

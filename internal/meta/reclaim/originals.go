@@ -154,7 +154,7 @@ func (r *reclaimer) confirmAllWhole(ctx context.Context, l arena.Layout) error {
 // A disk goes back only with a restart, so the answer stands for as long as the same runs of its servers do.
 func (r *reclaimer) confirmWhole(ctx context.Context, l arena.Layout, id paddock.ArenaID) error {
 	boots := map[string]uint64{}
-	for server, said := range askEach(slices.Values(l.Arenas[id].Copies), func(server string) (*block.Description, error) {
+	for server, said := range askEach(slices.Values(l.Arenas[id].Listed()), func(server string) (*block.Description, error) {
 		return ask(ctx, r, l, server, block.Describe, &wire.Empty{})
 	}) {
 		boots[server] = said.Boot

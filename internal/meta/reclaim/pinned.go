@@ -18,7 +18,7 @@ func (c *compactor) skipPinned(ctx context.Context, l arena.Layout, id paddock.A
 	if c.eager {
 		return 0
 	}
-	for _, server := range l.Arenas[id].Copies {
+	for _, server := range l.Arenas[id].Listed() {
 		if page, err := ask(ctx, c.reclaimer, l, server, block.SurveyPage, &block.SurveyPageRequest{Arena: id, From: block.ArenaBytes - 1}); err == nil {
 			from = max(from, page.PinnedTo)
 		}

@@ -128,7 +128,7 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 	id, reply := request.Arena, &SweepReply{}
 	l, err := r.readLayout(reading, id)
 	if err == nil && l.Arenas[id] != nil {
-		err = r.askOfRollback(reading, l, l.Arenas[id].Copies)
+		err = r.askOfRollback(reading, l, l.Arenas[id].Listed())
 	}
 	if err == nil {
 		err = r.confirmMoves(reading, id) // before the reverse maps are read, since fsck may give files their originals
@@ -195,7 +195,7 @@ func (r *reclaimer) discardOrphans(ctx context.Context, l arena.Layout, id paddo
 	for first := true; first || len(gaps) > 0; first = false {
 		n := min(len(gaps), piecesPerPage)
 		outcome := r.discard(ctx, l, []block.ArenaRanges{{Arena: id, Ranges: gaps[:n]}}, r.metrics.orphanBytes)[id]
-		if freed, gaps = freed+outcome.freed, gaps[n:]; outcome.confirmed < len(record.Copies) {
+		if freed, gaps = freed+outcome.freed, gaps[n:]; outcome.confirmed < len(record.Listed()) {
 			err = fmt.Errorf("arena %d has a copy that is away: %w", id, paddock.ErrUnavailable)
 		}
 	}
@@ -204,7 +204,7 @@ func (r *reclaimer) discardOrphans(ctx context.Context, l arena.Layout, id paddo
 
 // survey returns what any copy of the arena holds, and what any has discarded. With an error, it is of those that answered.
 func (r *reclaimer) survey(ctx context.Context, l arena.Layout, id paddock.ArenaID) (held, dead []block.Range, err error) {
-	for _, server := range l.Arenas[id].Copies {
+	for _, server := range l.Arenas[id].Listed() {
 		reply, failure := ask(ctx, r, l, server, block.FullSurvey, &block.SurveyRequest{Arena: id})
 		if failure != nil {
 			err = failure
@@ -221,7 +221,7 @@ func (r *reclaimer) survey(ctx context.Context, l arena.Layout, id paddock.Arena
 func (r *reclaimer) drop(ctx context.Context, l arena.Layout, id paddock.ArenaID) (gone bool, err error) {
 	swept, holders := l.Arenas[id], slices.Collect(maps.Keys(l.Addrs))
 	if swept != nil {
-		holders = swept.Copies
+		holders = swept.Listed()
 	}
 	err = r.store.Update(ctx, paddock.Control, func(tx kv.Tx) error {
 		if swept == nil {
