@@ -81,6 +81,9 @@ func (t *sumTable) put(p pieceSum) {
 
 // noteSum has the next sync store a piece's checksum, unless it is a part of a piece that has one.
 func (v *volume) noteSum(arena paddock.ArenaID, r Range, sums []uint32) {
+	if r.Length() < pageBytes && r.From%pageBytes != 0 {
+		return // compaction can pack millions of these into an arena, and their checksums would outweigh them
+	}
 	p := sumOfPiece(r, sums)
 	isKnown := func(known pieceSum) bool { return known == p || known.bytes() != r && r.clip(known.bytes()) == r }
 	v.mu.Lock()

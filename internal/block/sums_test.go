@@ -73,6 +73,17 @@ func TestOnlyPiecesWithNoStoredChecksumAreRead(t *testing.T) {
 	})
 }
 
+func TestTinyPackedPiecesAreGivenNoChecksums(t *testing.T) {
+	inRack(t, func(r *rack) {
+		n, pieces := r.fresh("a"), packed(100, 10)
+		n.open(1, 1)
+		n.write(1, 1, pieces...)
+		if n.bytesToVerify(1, pieces...); n.bytesToVerify(1, pieces...) != 99*10 {
+			r.Error("only the one that begins a page should have one")
+		}
+	})
+}
+
 func TestAStartNoticesATornCopyOfTheDiskButNotACrash(t *testing.T) {
 	inRack(t, func(r *rack) {
 		n, pieces := r.fresh("a"), packed(20, schema.MaxPieceBytes)

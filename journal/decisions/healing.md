@@ -1,6 +1,7 @@
 # How block servers are healed
 
 These were settled by argument, and are held by `internal/arena`'s tests. None was timed against its rival.
+The lack of an index, and the reading at every restart, have since been [replaced](copy-states.md).
 
 **A server is never asked whether its disk is old.** It cannot know. Every restart is followed by a merge of each arena from the
 other copies, which costs a comparison when nothing is missing. So the path for an old or empty disk runs at every restart, and
