@@ -71,8 +71,8 @@ func (w *HighWater) hasFollowed(founding witness.Founding, noted uint64) bool {
 	switch noted {
 	case neverNoted:
 		return true
-	case 0: // formats 2 to 5 kept a note wherever they could
-		return w.Mark != 0 || w.Unwritable
+	case 0: // formats 2 to 5 did not say whether they could keep a note, so a disk without one may be a copy
+		return w.Mark != 0
 	}
 	return w.Mark >= noted && !founding.Conflicts(witness.Founding(w.Founding))
 }
