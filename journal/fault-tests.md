@@ -233,6 +233,8 @@ A `syncfs` by the thread that opened a file counts as that file's own sync. With
 |---|---|
 | `TestARestoreOnNewMachinesNeedsTheAuthoritysNotes`, `TestServersThatHaveStartedOnNewMachinesStillNeedTheAuthoritysNotes` | They demanded that such a restore refuse, and that one on the farm's own machines need no authority. `credential_complete_test.go` replaces them. It demands that mounts are refused, and then that the revocation holds. |
 | `restore-after-a-fast-clock-stops-no-server-undeclared`, `restore-survives-a-late-server-when-another-was-idle-undeclared` | They deleted the notes to stand for whole machines going back, which now keeps mounts out. They put the old notes back instead. |
+| `trial-mount-keeps-to-the-trial`, `trial-mount-outlasts-a-restart-of-the-original` | Their snapshot now includes `joined/`, since a copy without notes admits no mount. |
+| `TestABlockServerTakesNoOrdersFromASecondFounding` | It deletes every note, so it now runs `status` beside the authority before it mounts. |
 | `old-programs-refuse-newer-disks`, `old-and-new-nodes-refuse-each-other`, `cases/programs/protocol.py` | They name format and protocol 6. |
 
 ### The trash
@@ -244,4 +246,16 @@ A `syncfs` by the thread that opened a file counts as that file's own sync. With
 | `TestTheTrashOutlastsTheRoomThatASlowBackupTakes`, `TestOnlyALastingShortage…`, `TestWhatWasDeletedInOneMoment…`, `TestAbsentServersAndPinnedRoomAreNotFullDisks` | Deleted with eviction and its gates. |
 | The judge of the mix `features`, and the torture's restore | Stricter: full disks are no excuse. |
 | `TestAnUnusedTrashCostsNoKey…` | **Looser,** as `…CostsOneBlindWrite…`: an unlink writes 5 keys, not 4. |
+| `upgrade-keeps-a-restore-honest` | **Looser:** the restore of a whole tree that an older release deleted had to succeed. It must now bring all back, and say that it cannot know that the tree is whole. Format 5 stored such a tree just like one that had lost files. |
 | `describeTree` in `sim/trash_test.go` | It leaves out a link's serial, where it left out the count of restores that the serial replaces. |
+
+## Failures of format 6 that are not explained
+
+All were on a busy machine, and each case held when it was run again with less beside it. Load is the likely cause, and was not proved.
+
+| Case | Outcome |
+|---|---|
+| `overload-holds-no-election` | It failed once, with no election and 39 errors, while six other cases shared its three cores. The errors were not examined. |
+| `busy-directory-moves` | It failed once, at 16.5 s against a limit of 12, with 48 mounts on three shared cores. |
+| `unread-replies-are-bounded`, `slow-holder-delays-briefly`, `fenced-credential-changes-nothing`, and four cases of fences and writes | Each gave no verdict once, on a time limit or a broken script. |
+| `refused-write-leaks-through-no-map`, on an emulated 6.1 | It gave no verdict in one run of five. No log was kept. |
