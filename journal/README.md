@@ -10,7 +10,7 @@ Each decision has one file, with the problem, the options and their numbers, the
 | Fences | [Fences and seals](decisions/fencing.md), [ordering fences and rejoins](decisions/fence-numbers.md), [locks](decisions/locks.md), [marking the files that are being written](decisions/write-intent.md) |
 | Access | [Why the servers check permissions](decisions/permissions.md), [ACLs](decisions/acls.md), [credentials](decisions/credentials.md), [forgotten revocations](decisions/forgotten-revocations.md), [the library for calls](decisions/rpc.md) |
 | The trash | [Where deleted names are kept](decisions/trash.md), [why it no longer gives way on full disks](decisions/trash-keeps-its-time.md) |
-| File data | [The layout on disk](decisions/arena-layout.md), [the cost of a write](decisions/data-path.md), [promising room to `write`](decisions/credit.md) |
+| File data | [The layout on disk](decisions/arena-layout.md), [the cost of a write](decisions/data-path.md), [promising room to `write`](decisions/credit.md), [reserving it for `fallocate`](decisions/reservations.md) |
 | Upkeep | [Rebuilding copies](decisions/healing.md), [reclaiming space](decisions/reclaiming.md), [fsck and the scrubber](decisions/checker.md) |
 | Caching | [A cache that is never stale](decisions/caching.md), [filling it in batches](decisions/shelves.md), [keeping inputs](decisions/inputs.md), [directories in the kernel's cache](decisions/lent-directories.md) |
 | Pages and maps | [Delegations](decisions/delegations.md), [one record for each file](decisions/one-record-for-each-file.md), [older kernels](decisions/older-kernels.md), [direct reads into a map](decisions/pages-that-leave-unasked.md), [why a node's death can fail a map's other users](decisions/deaths-that-a-map-must-hear-of.md) |

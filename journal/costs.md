@@ -10,6 +10,7 @@ The format and the protocol rise to 6. These are counts, and none of it was time
 | [Direct reads into a map](decisions/pages-that-leave-unasked.md#what-it-costs) | Each write-back of a map reads a few files in `/proc` for each process that may store to it. A program with a read under way can get `EIO` with no loss. |
 | [Forgotten revocations](decisions/forgotten-revocations.md) | After a restore, or a start without the notes, no mount is admitted until a command is run beside the authority. |
 | [Last-second snapshots](decisions/first-disks-and-last-seconds.md) | Block servers that all restart beside a stopped partition take no writes until it is back. |
+| [Reservations](decisions/reservations.md#what-it-costs) | An allocation that needs more room takes two commits, and calls to every block server. With three failure domains, only two thirds of the free room can be reserved. |
 | [A serial for each hard link](decisions/link-serials.md) | A field in the format and the protocol. |
 
 # What the fixes since `7e310c6` cost

@@ -188,7 +188,7 @@ Most lay in two rules that guess: whether a dead mount had finished a file, and 
 
 ## Tests that changed with format 6
 
-Each row gives its author's reason. No second reader had checked them when this was written.
+Each row gives its author's reason. [A second reader](#the-second-reading) checked those of the write intent and the trash. The rest had not been checked when this was written.
 
 ### One write intent
 
@@ -237,6 +237,14 @@ A `syncfs` by the thread that opened a file counts as that file's own sync. With
 | `TestABlockServerTakesNoOrdersFromASecondFounding` | It deletes every note, so it now runs `status` beside the authority before it mounts. |
 | `old-programs-refuse-newer-disks`, `old-and-new-nodes-refuse-each-other`, `cases/programs/protocol.py` | They name format and protocol 6. |
 
+### Reservations
+
+| Test | Change |
+|---|---|
+| `cmd/paddock/domains_test.go` | Its made-up servers set `Writable`, which the leader now works out. It expects the same. |
+| `newFile` in `fs/namespace/extents_test.go`, `TestACallThatFinishesAnothersCut…` | They first store the room that is kept, since they run with no block servers. They expect the same. |
+| `lab/hostile` | A mount may call the new `Reserved` and `Purge`. |
+
 ### The trash
 
 | Test | Change |
@@ -248,6 +256,17 @@ A `syncfs` by the thread that opened a file counts as that file's own sync. With
 | `TestAnUnusedTrashCostsNoKey…` | **Looser,** as `…CostsOneBlindWrite…`: an unlink writes 5 keys, not 4. |
 | `upgrade-keeps-a-restore-honest` | **Looser:** the restore of a whole tree that an older release deleted had to succeed. It must now bring all back, and say that it cannot know that the tree is whole. Format 5 stored such a tree just like one that had lost files. |
 | `describeTree` in `sim/trash_test.go` | It leaves out a link's serial, where it left out the count of restores that the serial replaces. |
+
+### The second reading
+
+It found the changes to the write intent's and the trash's tests as strict as before, or stricter, except for these. It did not cover `upgrade-keeps-a-restore-honest`.
+
+- The two cases that now allow one refusal are looser, and another case forces that. Users pay: a directory above any dead task's log gives one `EIO`, where `0d7faa3` gave none.
+- `TestAFencedMountReportsTheLossOfAWriterThatGoesOn` became `TestAFencedMountsFileIsRefusedOneName`, which its author had not listed. The promise behind it is weaker. A fenced writer that ignored its error used to bar every new name, and now bars a free name once, since a fenced mount stores nothing.
+- `givenup_test.go`, also not listed, writes and publishes once before its stall, since a first write now needs the servers. That hid a bug: a kill during that wait failed the file's other writers (`killed-task-spares-a-shared-log`).
+- One promise was weakened with no test changed. `0d7faa3` looked at the opener's descriptors at each close, and `ec3491ed` did not at a first close (`killed-mounts-file-replaces-nothing-after-ordinary-closes`).
+- `TestARestoreBesideAPurge…` rests on a race that it does not show to have hit. The exit status was checked once through real mounts.
+- `allocation-fits-beside-the-trash` had a variant that allocated just after a plain delete, which has no successor.
 
 ## Failures of format 6 that are not explained
 

@@ -1,5 +1,7 @@
 # fallocate takes more than the disks hold
 
+**Closed in format 6,** by [reservations](../../decisions/reservations.md).
+
 **Found by** an independent test of full disks.
 
 **How it shows.** `fallocate` of 1 TiB succeeds on full disks of 100 MiB.
