@@ -2,6 +2,7 @@
 import ctypes
 import mmap
 import os
+import select
 import struct
 import subprocess
 
@@ -36,6 +37,14 @@ class Ring:
         self.entry = mmap.mmap(self.fd, 64, offset=0x10000000)
         offsets = struct.unpack("30I", params)
         self.sq_tail, self.cq_head, self.cqes = (offsets[i] // 4 for i in (11, 20, 25))
+
+    def watch(self):
+        """Leaves a poll of an empty pipe waiting, as an event loop does."""
+        self.pipe = os.pipe()
+        self.entry[:] = struct.pack("BBHiQQII32x", 6, 0, 0, self.pipe[0], 0, 0, 0, select.POLLIN)
+        self.words[self.sq_tail] += 1
+        assert syscall(426, self.fd, 1, 0, 0, 0, 0) == 1  # io_uring_enter
+        return self
 
     def read(self, fd, buffer, offset=0):
         """Returns the count of bytes, or minus an errno."""

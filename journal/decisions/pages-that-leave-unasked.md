@@ -25,6 +25,7 @@ or of a write-back before it, **while the read is still under way**. The page co
 - We meant to read the process's maps at each write-back. But the caller of `mmap` holds their lock while it waits for that very write-back. So descriptors and threads come first, which take no such lock. Maps only acquit a suspect, and have 0.1 s to do so.
 - The first form looked at every mapper of the mount, and at all their descriptors. With 8,000 maps in 40 programs, none had finished 40 s after an outage. It now starts from the file's own `O_RDWR` openers.
 - Two reads were lost though nothing had dropped their pages, and we suspected the case. A trace showed the sync itself dropping them. After an asynchronous read from a disk, a worker of the kernel makes the pages dirty again, and that worker was waiting for a page of another file. The sync took 0.7 s for too long. It now waits 10 s for a pinned page, and then fails.
+- An event loop's io_uring always has a poll outstanding, and counted as reading. LMDB with `MDB_WRITEMAP` then failed its commit whenever a second process opened the database, and a `pwrite` beside a map failed every `msync`. Both had worked at `0d7faa3`. A request on the ring's `PollList` holds no page, so those are now subtracted (`event-loop-fails-no-sync-of-a-map`). A pending timeout is listed nowhere, and still counts.
 
 ## What it costs
 
@@ -36,7 +37,7 @@ A program with a read under way, or one that cannot be told from that, can get `
 All by reading. None has a case.
 
 - While a recall has pages reclaimed, one that an `mmap` drops looks the same. It counts as lost unless the file has just one descriptor on that mount. So an `mmap` of the mapper's own descriptor in that time goes unnoticed.
-- An io_uring counts as idle when it has as many completions as submissions. Requests that complete many times can make those equal during a read from a FUSE file.
+- An io_uring counts as idle when it has as many completions and waiting polls as submissions. Requests that complete many times can make those equal during a read from a FUSE file.
 - A read by `io_submit` is missed if its `O_DIRECT` descriptor is closed while it is under way. So is a blocking read from a FUSE filesystem that bypasses its pages unasked, unless that is a Paddock mount on the same `/dev/fuse`.
 - A search of over 64 descriptors stands for 20 times as long as it took, unless their numbers change.
 - A process is missed if it is no descendant of a living opener, and has loaded no page itself.

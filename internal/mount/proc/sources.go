@@ -64,9 +64,7 @@ func (r *Reader) Look() Sources {
 func (r *Reader) look() Sources {
 	s := Sources{descriptors: r.search(), hasAIO: !strings.HasPrefix(glance("/proc/sys/fs/aio-nr")+"0", "0")}
 	for _, name := range s.rings {
-		info := []byte(glance(r.Process.path("fdinfo/" + name)))
-		submitted := field(info, "SqTail") // which is not shown while the ring is locked
-		s.ringIsBusy = s.ringIsBusy || submitted == "" || submitted != field(info, "CqTail")
+		s.ringIsBusy = s.ringIsBusy || ringMayRead(func() string { return glance(r.Process.path("fdinfo/" + name)) })
 	}
 	for _, thread := range threadsOf(strconv.Itoa(int(r.Process))) {
 		for word := range strings.FieldsSeq(glance(thread.path("children"))) {
