@@ -25,6 +25,7 @@ func (d *deadTakers) Note(pid uint32, _ paddock.Inode, _ *client.Handle) client.
 }
 func (*deadTakers) Bars(client.Caller) bool       { return false }
 func (*deadTakers) Alive() bool                   { return false }
+func (*deadTakers) HasClosed() bool               { return false }
 func (*deadTakers) Covers(who client.Caller) bool { return who.Within(1) }
 func (*deadTakers) Forget()                       {}
 

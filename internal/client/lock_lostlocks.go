@@ -29,6 +29,8 @@ type Taker interface {
 	Alive() bool
 	// Covers reports whether the caller is, or descends from, the process.
 	Covers(who Caller) bool
+	// HasClosed reports whether the process is seen to have ended its lost lock by a close, of which the kernel may have said nothing.
+	HasClosed() bool
 	Forget()
 }
 
@@ -151,6 +153,7 @@ func (c *Client) mayChange(who Caller) error {
 		return nil
 	}
 	who.Within = remembering(who.Within)
+	c.dropUnheardCloses(who)
 	fenced := c.lockers.fenced.Load()
 	if fenced != nil && slices.ContainsFunc(*fenced, func(l *locker) bool { return l.isOf(who) }) || c.takers != nil && c.takers.Bars(who) {
 		return errLockLost
@@ -193,6 +196,9 @@ func (ls *lockers) matching(inode paddock.Inode, chosen func(*locker) bool) (fou
 func (h *Handle) MayRead(ctx context.Context, who Caller) error {
 	if err := h.file.confirmLocks(ctx); err != nil {
 		return err
+	}
+	if h.file.client.HasLostLock(h.Inode()) {
+		h.file.client.dropUnheardCloses(who)
 	}
 	return h.file.client.lockers.lostOn(h.Inode(), func(l *locker) bool {
 		// A caller that cannot be seen is only suspected, so it may read what the holder has been entitled to.

@@ -54,6 +54,8 @@ type taker struct {
 	handedDown []proc.Descriptor
 	// opener is the note of an ancestor that opened the file, if a security module hides that, and so is not found among the heirs.
 	opener *taker
+	// retired has the descriptors that the process had when its file was given a new generation; see generations.go.
+	retired atomic.Pointer[[]proc.Descriptor]
 }
 
 // newTakers reads what the earlier mounts at the place have left. The device is this one's.

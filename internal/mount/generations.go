@@ -3,8 +3,10 @@ package mount
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // The kernel gives a file's pages to whoever has it open, and does not ask. So a task that has lost a lock
@@ -15,7 +17,7 @@ var errRetired = fmt.Errorf("the file was opened before a fence that took a lock
 
 // retireLostFiles must come between a fence and the rejoin.
 func (fs *filesystem) retireLostFiles(ctx context.Context) error {
-	for inode := range fs.client.LostLocks() {
+	for inode, takers := range fs.client.LostLocks() {
 		var readers []*openFile
 		for _, f := range fs.files.all() {
 			if f.reads && f.Inode() == inode && !f.retired.Swap(true) {
@@ -25,6 +27,9 @@ func (fs *filesystem) retireLostFiles(ctx context.Context) error {
 		if len(readers) == 0 {
 			continue
 		}
+		for _, t := range takers {
+			t.(*taker).noteRetired()
+		}
 		if err := fs.renew(ctx, inode); err != nil {
 			for _, f := range readers {
 				f.retired.Store(false)
@@ -33,6 +38,21 @@ func (fs *filesystem) retireLostFiles(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// noteRetired prepares for HasClosed. The close of any descriptor ends a process's fcntl(2) lock, but the kernel sends no FLUSH for an inode
+// that it has given up. The lock of an open file needs no such help, since RELEASE still comes.
+func (t *taker) noteRetired() {
+	if t.handle == nil {
+		its := slices.DeleteFunc(t.Descriptors(), func(d proc.Descriptor) bool { return d.File != t.file() || !d.DropsLocks() })
+		t.retired.CompareAndSwap(nil, &its)
+	}
+}
+
+// HasClosed implements client.Taker.
+func (t *taker) HasClosed() bool {
+	its := t.retired.Load()
+	return its != nil && slices.ContainsFunc(*its, proc.Descriptor.IsClosed)
 }
 
 // A generation is one that is not 0.

@@ -91,6 +91,21 @@ func (d Descriptor) IsOpen() bool {
 	return err == nil && now.File == d.File
 }
 
+// IsClosed reports whether it is seen to have been closed. A process whose first thread has ended shows no descriptors, though it has them.
+func (d Descriptor) IsClosed() bool {
+	if !d.Holder().HasClosed(uint32(d.number), d.Inode) {
+		return false
+	}
+	slots, _ := strconv.Atoi(field(d.Holder().read("status"), "FDSize"))
+	return slots > 0
+}
+
+// DropsLocks reports whether its close is known to end its process's fcntl(2) locks, as that of any but an O_PATH descriptor does.
+func (d Descriptor) DropsLocks() bool {
+	flags, err := strconv.ParseUint(field(d.Holder().fdinfo(uint32(d.number)), "flags"), 8, 32)
+	return err == nil && flags&unix.O_PATH == 0
+}
+
 // IsSetAside reports whether it is seen to have FD_CLOEXEC, while its process has nothing under the numbers of the originals.
 func (d Descriptor) IsSetAside(originals []Descriptor) bool {
 	for _, original := range originals {
