@@ -48,7 +48,16 @@ class Ring:
 
     def read(self, fd, buffer, offset=0):
         """Returns the count of bytes, or minus an errno."""
-        self.entry[:] = struct.pack("BBHiQQI36x", 22, 0, 0, fd, offset, address_of(buffer), len(buffer))
+        return self.submit(22, fd, offset, address_of(buffer), len(buffer))
+
+    def read_pieces(self, fd, buffer, offset=0, pieces=500):
+        """Is read, with the buffer given as a vector of equal pieces."""
+        length = len(buffer) // pieces
+        vector = bytearray(b"".join(struct.pack("QQ", address_of(buffer) + i * length, length) for i in range(pieces)))
+        return self.submit(1, fd, offset, address_of(vector), pieces)
+
+    def submit(self, opcode, fd, offset, address, length):
+        self.entry[:] = struct.pack("BBHiQQI36x", opcode, 0, 0, fd, offset, address, length)
         self.words[self.sq_tail] += 1
         syscall(426, self.fd, 1, 1, 1, 0, 0)  # io_uring_enter
         result = self.words[self.cqes + self.words[self.cq_head] % 2 * 4 + 2]

@@ -34,6 +34,9 @@ type readPart struct {
 	state client.ReadState // that the file had before it
 	// storedTo, if not 0, is where the call's bytes end, all of which are in its memory.
 	storedTo uint64
+	sums     []uint64 // see page_ringreads.go
+	// cut says that the next part has been refused, and that io_uring may ask for it again.
+	cut bool
 }
 
 func newLongReads() longReads {
@@ -46,12 +49,22 @@ func newLongReads() longReads {
 func (fs *filesystem) readInOneState(r *request, f *openFile, into []byte, offset uint64) (n int, err error) {
 	last, _ := fs.longReads.latest.Peek(r.thread())
 	part := readPart{file: f, state: f.ReadState(uint32(r.thread()))}
+	follows := last.file == f && last.end == offset
+	if !follows {
+		last.sums = nil
+	} else if last.cut {
+		fs.longReads.latest.Remove(r.thread())
+		return 0, errSourceChanged
+	}
 	n, err = fs.readDirect(r, f, into, offset)
-	if err == nil && last.file == f && last.end == offset && (last.storedTo != 0 || !last.state.LastedUntil(f.ReadState(uint32(r.thread())))) {
+	if err == nil && follows && (last.storedTo != 0 || !last.state.LastedUntil(f.ReadState(uint32(r.thread())))) {
 		n, part.storedTo, err = fs.mendRead(r, last, into, n)
 	}
 	if part.end = offset + uint64(n); err == nil && n > 0 && len(into) >= maxPartPages { // a copy goes on even after a short part
+		part.sums = fs.sumPart(r, last.sums, into[:n])
 		fs.longReads.latest.Add(r.thread(), part)
+	} else if last.cut = err != nil && last.sums != nil && fs.isRingRead(r); last.cut {
+		fs.longReads.latest.Add(r.thread(), last)
 	} else if last.file != nil {
 		fs.longReads.latest.Remove(r.thread())
 	}
@@ -71,6 +84,10 @@ func (fs *filesystem) mendRead(r *request, last readPart, into []byte, n int) (_
 		return 0, 0, errSourceChanged
 	}
 	read, seen := r.thread().ReadOf(call, uint64(r.inode), last.end)
+	if !seen && last.sums != nil {
+		n, err = fs.readAfterSums(r, last, into)
+		return n, 0, err
+	}
 	if !seen || read.Start >= last.end {
 		return n, 0, nil
 	}
@@ -86,8 +103,15 @@ func (fs *filesystem) mendRead(r *request, last readPart, into []byte, n int) (_
 
 // readAgain leaves the earlier parts alone if the file has shrunk below their end, since the kernel has counted them.
 func (fs *filesystem) readAgain(r *request, last readPart, read proc.Read) (end uint64, err error) {
-	f, to, step := last.file, read.Start+read.Length(), int64(min(read.Length(), rereadStepBytes))
-	if err := f.record.TakeStores(r.ctx, read.Start, to); err != nil {
+	return fs.pour(r, last, read.Start, read.Start+read.Length(), int64(min(read.Length(), rereadStepBytes)), func(offset uint64, data []byte) error {
+		return fs.reach(read.Targets(offset, data), r.thread().Fill)
+	})
+}
+
+// pour hands a range of one publication to take, as client.Pour does, unless the file ends before the last part.
+func (fs *filesystem) pour(r *request, last readPart, from, to uint64, step int64, take func(offset uint64, data []byte) error) (end uint64, err error) {
+	f := last.file
+	if err := f.record.TakeStores(r.ctx, from, to); err != nil {
 		return 0, err
 	}
 	if err := fs.longReads.memory.Acquire(r.ctx, step); err != nil {
@@ -97,10 +121,10 @@ func (fs *filesystem) readAgain(r *request, last readPart, read proc.Read) (end 
 		if err := f.MayRead(r.ctx, r.caller); err != nil {
 			return err
 		}
-		return fs.reach(read.Targets(offset, data), r.thread().Fill)
+		return take(offset, data)
 	}
 	// This needs no delegation. If the call does, its latest part has had other nodes publish what they wrote before it.
-	end, err = f.Pour(r.ctx, client.Pouring{From: read.Start, To: to, Least: last.end, Buffer: make([]byte, step), Store: store})
+	end, err = f.Pour(r.ctx, client.Pouring{From: from, To: to, Least: last.end, Buffer: make([]byte, step), Store: store})
 	fs.longReads.memory.Release(step)
 	if err != nil {
 		return 0, err

@@ -14,7 +14,7 @@ import (
 // It hears of each step if the source is open for direct I/O and the kernel splices that by READ requests (see mendRead).
 // Before Linux 6.5 a step through the pages begins with a GETATTR. Later kernels splice cached pages unasked.
 
-// errSourceChanged reaches no program, since its call has copied something.
+// errSourceChanged ends a call that has read something, so its program gets a count.
 const errSourceChanged = syscall.EINTR
 
 // A copyStep is the latest step of a thread's copy from the pages.

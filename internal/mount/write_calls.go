@@ -13,7 +13,7 @@ import (
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
-// The kernel cuts a direct write into parts of at most maxPartPages runs of memory,
+// The kernel cuts a direct read or write into parts of at most maxPartPages runs of memory,
 // each within one page, and of at most maxPartBytes. That many bytes fit in that
 // many pages however they are aligned, so every part of a write(2) but the last is exactly that long.
 const (

@@ -1,6 +1,7 @@
 package fusedev
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"slices"
@@ -16,7 +17,7 @@ var mountFlags = map[string]uintptr{
 
 // attach mounts a new FUSE connection, and returns its descriptor. It asks for syncs unless NoSyncs is set already.
 func (d *Device) attach(mountpoint string, options *fuse.MountOptions) (fd int, err error) {
-	words := append([]string{fmt.Sprintf("max_read=%d", maxReadBytes)}, options.Options...)
+	words := append([]string{fmt.Sprintf("max_read=%d", cmp.Or(options.MaxWrite, maxReadBytes))}, options.Options...)
 	if options.AllowOther {
 		words = append(words, "allow_other")
 	}
