@@ -210,7 +210,12 @@ type CensusRequest struct {
 	NewOwner bool
 	// Of, unless it is 0, is the only epoch that must answer or be fenced. Nothing is then listed.
 	Of paddock.Epoch
+	// Silent asks only which epochs are silent or being fenced. That is answered at once.
+	Silent bool
 }
 
 // A CensusReply lists those that are open.
-type CensusReply struct{ Open []paddock.Inode }
+type CensusReply struct {
+	Open   []paddock.Inode
+	Silent []paddock.Epoch
+}

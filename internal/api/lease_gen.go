@@ -15,13 +15,21 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *CensusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
 	for za0001 := range z.Open {
 		o, err = z.Open[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Open", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Silent)))
+	for za0002 := range z.Silent {
+		o, err = z.Silent[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Silent", za0002)
 			return
 		}
 	}
@@ -62,6 +70,31 @@ func (z *CensusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Silent")
+			return
+		}
+		if zb0003 > z972bd7eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Silent) >= int(zb0003) {
+			z.Silent = (z.Silent)[:zb0003]
+		} else {
+			z.Silent = make([]paddock.Epoch, zb0003)
+		}
+		for za0002 := range z.Silent {
+			bts, err = z.Silent[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Silent", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -80,14 +113,18 @@ func (z *CensusReply) Msgsize() (s int) {
 	for za0001 := range z.Open {
 		s += z.Open[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Silent {
+		s += z.Silent[za0002].Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *CensusRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -107,6 +144,7 @@ func (z *CensusRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Of")
 		return
 	}
+	o = msgp.AppendBool(o, z.Silent)
 	return
 }
 
@@ -168,6 +206,14 @@ func (z *CensusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Silent, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Silent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -186,7 +232,7 @@ func (z *CensusRequest) Msgsize() (s int) {
 	for za0001 := range z.Among {
 		s += z.Among[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + z.Of.Msgsize()
+	s += msgp.BoolSize + z.Of.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -23,6 +23,9 @@ func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.Cen
 	if err := t.catchUp(ctx); err != nil {
 		return nil, err
 	}
+	if request.Silent {
+		return &api.CensusReply{Silent: t.silent()}, nil
+	}
 	if request.Of == 0 && !wait.Until(ctx, t.began.Add(heldSilence)) {
 		return nil, ctx.Err()
 	}

@@ -41,9 +41,7 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 	if err != nil {
 		return nil, err
 	}
-	if request.Follows != 0 || request.RoundTrip >= closeCall {
-		t.meet(ctx, epoch, request.RoundTrip)
-	}
+	t.meet(ctx, epoch, request.RoundTrip)
 	for _, old := range displaced {
 		fenced, err := t.startFence(ctx, old, reasonReplaced)
 		if err == nil && request.Purpose == schema.ForCheck {
@@ -60,9 +58,12 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 // meet makes the epoch a tenant at once, for a census or a fence that comes before its first renewal.
 func (t *term) meet(ctx context.Context, e paddock.Epoch, roundTrip time.Duration) {
 	tenant, err := t.find(ctx, e)
-	if err == nil && roundTrip >= closeCall {
-		t.mu.Lock()
-		defer t.mu.Unlock()
+	if err != nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if tenant.connection = wire.Lasting(ctx); roundTrip >= closeCall {
 		tenant.roundTrip = roundTrip
 	}
 }

@@ -126,7 +126,7 @@ func (f *files) link(ctx context.Context, r *api.LinkRequest) (*api.Attr, error)
 	if err := f.exists(r.Inode.Partition()); err != nil {
 		return nil, err
 	}
-	return pastWriters(ctx, f, func(heard []paddock.Epoch) (*api.Attr, error) {
+	return pastWriters(ctx, f, r.ID.Epoch, func(heard namespace.Heard) (*api.Attr, error) {
 		return grow(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) {
 			c.Heard = heard
 			return c.Link(r)
@@ -142,7 +142,7 @@ func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected
 	if err := f.exists(r.ToDir.Partition()); err != nil {
 		return nil, err
 	}
-	return pastWriters(ctx, f, func(heard []paddock.Epoch) (*api.Affected, error) {
+	return pastWriters(ctx, f, r.ID.Epoch, func(heard namespace.Heard) (*api.Affected, error) {
 		return alter(ctx, f, r.FromDir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) {
 			c.Heard = heard
 			return c.Rename(r)

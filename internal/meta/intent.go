@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,16 +58,24 @@ func breakIntents(ctx context.Context, db kv.DB, p paddock.Partition, e paddock.
 }
 
 // pastWriters repeats a rename or a link until each writer of its file has closed that, answered a census, or been fenced.
-func pastWriters[Reply any](ctx context.Context, f *files, try func(heard []paddock.Epoch) (*Reply, error)) (*Reply, error) {
+func pastWriters[Reply any](ctx context.Context, f *files, caller paddock.Epoch, try func(namespace.Heard) (*Reply, error)) (*Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var heard, asked []paddock.Epoch
+	var heard namespace.Heard
+	var asked []paddock.Epoch
 	answered := make(chan error, 1)
 	for pause := firstWriterPause; ; pause *= 2 {
 		reply, err := try(heard)
 		file, written := errors.AsType[namespace.WritersError](err)
 		if !written {
 			return reply, err
+		}
+		if len(file.Writers) == 0 {
+			if err := f.hearSilentWriters(ctx, file.Inode, caller); err != nil {
+				return nil, err
+			}
+			heard.Dirs = append(heard.Dirs, file.Inode)
+			continue
 		}
 		if asked == nil {
 			asked = file.Writers
@@ -78,9 +87,38 @@ func pastWriters[Reply any](ctx context.Context, f *files, try func(heard []padd
 			if err != nil {
 				return nil, err
 			}
-			heard, asked = append(heard, asked...), nil
+			heard.Writers, asked = append(heard.Writers, asked...), nil
 		}
 	}
+}
+
+// hearSilentWriters waits for each silent epoch that is writing beneath dir. If that ends in its fence, dir then lists its files.
+func (f *files) hearSilentWriters(ctx context.Context, dir paddock.Inode, caller paddock.Epoch) error {
+	census, err := route.Call(ctx, f.store.Router(), paddock.Control, api.Census, &api.CensusRequest{Silent: true})
+	if err != nil {
+		return err
+	}
+	silent := slices.DeleteFunc(census.Silent, func(e paddock.Epoch) bool { return e == caller })
+	if len(silent) == 0 {
+		return nil
+	}
+	searches, ctx := errgroup.WithContext(ctx)
+	for p := range paddock.Partition(f.store.Partitions()) {
+		searches.Go(func() error {
+			var writers []paddock.Epoch
+			err := f.store.View(ctx, p, func(tx kv.Tx) error {
+				writers = slices.DeleteFunc(slices.Clone(silent), func(e paddock.Epoch) bool { return !namespace.WritesBeneath(tx, p, e, dir) })
+				return nil
+			})
+			if errors.Is(err, paddock.ErrCorrupt) {
+				writers = silent // a damaged record must not stop the rename of every directory
+			} else if err != nil {
+				return err
+			}
+			return f.hearWriters(ctx, namespace.WritersError{Inode: dir, Writers: writers})
+		})
+	}
+	return searches.Wait()
 }
 
 func (f *files) hearWriters(ctx context.Context, file namespace.WritersError) error {

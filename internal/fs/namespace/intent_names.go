@@ -6,6 +6,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // An incomplete file must not be taken for a finished one. While nobody has written it since:
@@ -25,12 +26,30 @@ func (n Notice) Error() string { return n.Errno.Error() }
 func (n Notice) Unwrap() error { return n.Errno }
 
 // A WritersError says that a rename or a link must wait to hear whether these writers of its file still live.
+// For a directory it names none: those are the silent epochs of which WritesBeneath is true.
 type WritersError struct {
 	Inode   paddock.Inode
 	Writers []paddock.Epoch
 }
 
 func (WritersError) Error() string { return "the file's writers have yet to close it" }
+
+// Heard has the answers to a call's WritersErrors.
+type Heard struct {
+	// Writers have lived since the call came, or been fenced.
+	Writers []paddock.Epoch
+	// Dirs have had no silent writer beneath them since then.
+	Dirs []paddock.Inode
+}
+
+// WritesBeneath reports whether the epoch is writing a file of partition p that lies beneath dir. It reads nothing else of dir's tree.
+func WritesBeneath(tx kv.Tx, p paddock.Partition, e paddock.Epoch, dir paddock.Inode) (writes bool) {
+	c := &Call{Tx: tx}
+	kv.ScanAll(tx, schema.IntentsOf(p, e), func(row kv.Key, _ []byte) {
+		writes = writes || c.isBeneath(schema.Number[paddock.Inode](row, 1), dir)
+	})
+	return writes
+}
 
 // checkComplete must be the last check before the nodes get new names. Replaces says that those are the names of others.
 func (c *Call) checkComplete(replaces bool, nodes ...node) error {
@@ -41,10 +60,11 @@ func (c *Call) checkComplete(replaces bool, nodes ...node) error {
 	unfinished := false
 	for _, n := range nodes {
 		files, more := []node{n}, false
+		if err := c.hearWriters(n); err != nil {
+			return err
+		}
 		if n.IsDir() {
 			files, more = c.incompleteBeneath(n.id, incompletePerStep)
-		} else if err := c.hearWriters(n); err != nil {
-			return err
 		}
 		for _, file := range files {
 			errno, again := c.refuse(file, replaces && !n.IsDir())
@@ -68,14 +88,18 @@ func (c *Call) checkComplete(replaces bool, nodes ...node) error {
 }
 
 // hearWriters fails unless each other epoch that is writing the file has lived since the call came, or has been fenced.
+// Beneath a directory that is asked only of the silent ones, since nothing lists a directory's writers before their fences.
 func (c *Call) hearWriters(file node) error {
+	if file.IsDir() && c.Epoch != 0 && !slices.Contains(c.Heard.Dirs, file.id) {
+		return WritersError{Inode: file.id}
+	}
 	var unheard []paddock.Epoch
 	for _, intent := range file.writingIntents() {
 		switch epoch := intent.Epoch; {
 		case epoch == c.Epoch || !file.counts(intent):
 		case StandingOf(c.Tx, file.id.Partition(), epoch).Fenced:
 			c.breakIntent(file, epoch) // its fence has yet to, or was an earlier release's
-		case !slices.Contains(c.Heard, epoch):
+		case !slices.Contains(c.Heard.Writers, epoch):
 			unheard = append(unheard, epoch)
 		}
 	}

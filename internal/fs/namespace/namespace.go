@@ -56,8 +56,8 @@ type Call struct {
 	Caller api.Caller
 	// Epoch is the caller's, in a change that a mount has asked for.
 	Epoch paddock.Epoch
-	// Heard has the writers that are known to have lived since the call came.
-	Heard []paddock.Epoch
+	// Heard is what a rename or a link has learnt of writers since the call came.
+	Heard Heard
 	// Squashed says that the call came with a credential that may not act as root.
 	Squashed bool
 	// Now is the time that changes are stamped with.
