@@ -26,17 +26,16 @@ const (
 // A handle that can write belongs to one epoch. If that is fenced, or a publication
 // of the file fails, every later call on the handle fails too.
 type Handle struct {
-	file       *file
-	draft      *draft // nil if the handle cannot write
-	opener     Caller
-	flags      int
-	ahead      readAhead
-	heard      uint64      // of the mount's losses, whose mutex guards it
-	wrote      atomic.Bool // or truncated
-	wroteBytes atomic.Bool
+	file   *file
+	draft  *draft // nil if the handle cannot write
+	opener Caller
+	flags  int
+	ahead  readAhead
+	heard  uint64      // of the mount's losses, whose mutex guards it
+	wrote  atomic.Bool // or truncated
 	// unfinished says that it has created, truncated or written the file since its last close or the file's last sync.
-	// keepsMap says that its opener had the file mapped at the last sync. These three are guarded by file.mu.
-	unfinished, closedBefore, keepsMap bool
+	// keepsMap says that a map which was made through it may be left. Both are guarded by file.mu.
+	unfinished, keepsMap bool
 	// writesProgram says that it is counted in draft.programWriters.
 	writesProgram atomic.Bool
 	// metLock says that its latest question about an exclusive lock, or try for one, found another in the way.
@@ -246,7 +245,6 @@ func (h *Handle) WritePart(ctx context.Context, part Part) (err error) {
 	h.wrote.Store(true)
 	if !part.Mapped {
 		part.through, part.writer = h, h.writer
-		h.wroteBytes.Store(true)
 	}
 	err = h.writeUnlessRun(ctx, part)
 	if err != nil {
@@ -332,7 +330,7 @@ func (h *Handle) publish(ctx context.Context, ofReader func(*file, context.Conte
 // Flush publishes if the handle can write, and otherwise does nothing. It is what close(2) does, so
 // if it is given up, the writes are published later only if they cannot overwrite another node's.
 func (h *Handle) Flush(ctx context.Context) error {
-	h.Closes(func(Closing) bool { return true })
+	h.Closes(func() bool { return true })
 	return h.FlushFor(ctx, func() Closer { return Listens })
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -16,10 +15,10 @@ import (
 
 // A mount that dies cannot say which files lost writes. So it keeps one rule:
 //
-//	A write returns unpublished only while its file has an intent of this epoch.
+//	A write returns unpublished, and the kernel gets a page that can be stored to, only while the file has an intent of this epoch.
 //
 // A create or a truncation stores the intent at no cost. Otherwise the write waits for one commit. The intent is removed
-// once all is published, and each handle that has created, truncated or written the file has been closed, or the file synced.
+// once all is published, and each handle that has created, truncated or written the file, or could store to it, has been closed, or the file synced.
 // Usually the publication of that close or sync takes the removal along. A draft that drops writes first reports its loss.
 // fs/namespace/intent.go has what the servers make of it.
 
@@ -30,6 +29,8 @@ const reportPatience = time.Second
 type intent struct {
 	// stored says that the servers have it, and that nothing is on its way to remove it. mayBeStored is false only if they have not.
 	stored, mayBeStored bool
+	// forStores says that the kernel has had pages which a map could store to.
+	forStores bool
 	// calls counts the writes and truncations that rely on it, and have yet to end. storing counts those that are sending it.
 	calls, storing int
 	// reported closes once the draft's latest report has its answer.
@@ -95,6 +96,11 @@ func (d *draft) storeIntent(ctx context.Context, send func() error) error {
 	return err
 }
 
+// beginIntent is storeIntent where no other call can take it along.
+func (d *draft) beginIntent(ctx context.Context) error {
+	return d.storeIntent(ctx, func() error { return d.sendIntent(ctx, api.SetIntentRequest{Writing: true}) })
+}
+
 func (d *draft) sendIntent(ctx context.Context, request api.SetIntentRequest) error {
 	request.Inode = d.file.inode
 	_, err := changeUnder(ctx, d.file.client, d.life, Caller{}, request.Inode.Partition(), api.SetIntent, &request)
@@ -141,61 +147,58 @@ func (f *file) openedBy(thread uint32, under *life) *Handle {
 	return nil
 }
 
-// A Closing is what the client knows of a close, when it asks whether that is the open file's last.
-type Closing struct {
-	// Opener is the thread that opened the file.
-	Opener uint32
-	// Plain says that the handle has been written to, and that no close has left it open before.
-	Plain bool
-}
-
 // Closes must come before the FlushFor of each close. If isLast says no, the file counts as being written until Release.
-func (h *Handle) Closes(isLast func(Closing) bool) {
-	f := h.file
-	f.mu.Lock()
-	unfinished, closing := h.unfinished, Closing{h.opener.Thread, h.wroteBytes.Load() && !h.closedBefore && !h.keepsMap}
-	h.closedBefore = true
-	f.mu.Unlock()
-	if unfinished && isLast(closing) {
+func (h *Handle) Closes(isLast func() bool) {
+	h.file.mu.Lock()
+	unfinished := h.unfinished
+	h.file.mu.Unlock()
+	if unfinished && isLast() {
 		h.noteFinished()
 	}
 }
 
-// unfinishedHandles returns those that hold the intent, and whether the file may have a map that can be stored to.
-func (f *file) unfinishedHandles() (handles []*Handle, mapped bool) {
+// IntendStores must come before the kernel gets pages of the file. A store makes no request, so if those may be stored to,
+// each handle that could map them for that counts as having written.
+func (h *Handle) IntendStores(ctx context.Context, mayBeStoredTo func() bool) error {
+	f := h.file
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.draft == nil {
-		return nil, false
+	d, storers := f.draft, []*Handle(nil)
+	if d != nil && d.failure() == nil { // or else no store will be taken
+		storers = slices.DeleteFunc(slices.Clone(d.handles), func(other *Handle) bool { return other.flags&syscall.O_ACCMODE != syscall.O_RDWR })
 	}
-	return slices.DeleteFunc(slices.Clone(f.draft.handles), func(h *Handle) bool { return !h.unfinished }), f.draft.mapped
+	f.mu.Unlock()
+	if len(storers) == 0 || !mayBeStoredTo() {
+		return nil
+	}
+	f.mu.Lock()
+	d.intent.forStores = true
+	for _, storer := range storers {
+		storer.unfinished, storer.keepsMap = true, true
+	}
+	f.mu.Unlock()
+	stored, end := storers[0].holdIntent()
+	defer end()
+	if stored {
+		return nil
+	}
+	if err := d.beginIntent(ctx); storers[0].Err() == nil { // a fence must not kill a reader
+		return err
+	}
+	return nil
 }
 
-// NoteMaps must come before the Sync of fsync(2) or msync(2). A store to a map makes no request that could bring
-// the intent back, so a sync does not finish a handle whose opener still has the file mapped.
-func (h *Handle) NoteMaps(hasMap func(opener uint32) bool) {
-	handles, mapped := h.file.unfinishedHandles()
-	for _, other := range handles {
-		keeps := mapped && other.flags&syscall.O_ACCMODE == syscall.O_RDWR && hasMap(other.opener.Thread)
-		h.file.mu.Lock()
-		other.keepsMap = keeps
-		h.file.mu.Unlock()
-	}
+// MayHaveBeenStoredTo reports whether IntendStores has found pages that may be stored to.
+func (h *Handle) MayHaveBeenStoredTo() bool {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.file.draft != nil && h.file.draft.intent.forStores
 }
 
-// FinishSynced follows a syncfs(2) that has succeeded. That counts as a file's own sync only for a handle whose opener has called it.
-func (c *Client) FinishSynced(ctx context.Context, isCaller func(opener uint32, file paddock.Inode) bool) {
-	var finishes sync.WaitGroup
-	for _, f := range c.files.all() {
-		handles, _ := f.unfinishedHandles()
-		for _, h := range handles {
-			if isCaller(h.opener.Thread, f.inode) {
-				h.noteFinished()
-				finishes.Go(func() { _ = h.draft.finish(ctx) }) // a failure is of later writes, and for their own handles
-			}
-		}
-	}
-	finishes.Wait()
+// KeepsMap says whether a map that was made through the handle may be left. No Sync then finishes the handle.
+func (h *Handle) KeepsMap(keeps bool) {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	h.keepsMap = keeps
 }
 
 func (h *Handle) noteFinished() {

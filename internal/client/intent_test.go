@@ -62,7 +62,7 @@ func TestAFileReplacesAnotherOnlyIfItsWriterFinishedOrLives(t *testing.T) {
 		}, syscall.EIO},
 		"it dies after a child's close": {func(b bench, h *client.Handle) {
 			write(b, h)
-			h.Closes(func(client.Closing) bool { return false })
+			h.Closes(func() bool { return false })
 			b.Must(h.FlushFor(b.Context(), func() client.Closer { return client.GoesOn }))
 			crashLater(b)
 		}, syscall.EIO},
@@ -88,14 +88,32 @@ func TestAFileReplacesAnotherOnlyIfItsWriterFinishedOrLives(t *testing.T) {
 			b.Must(b.Mounts[1].WriteFile("f", []byte("again")))
 		}, 0},
 		"it closes an empty file and dies at once": {func(b bench, h *client.Handle) { b.Must(h.Flush(b.Context())); b.client.Abandon() }, 0},
-		"it dies after a pause":                    {func(b bench, h *client.Handle) { writeAndPause(b, h); write(b, h); b.client.Abandon() }, syscall.EIO},
-		"it pauses, closes and dies":               {func(b bench, h *client.Handle) { writeAndPause(b, h); b.Must(h.Flush(b.Context())); b.client.Abandon() }, 0},
-		"it pauses, syncs and dies":                {func(b bench, h *client.Handle) { writeAndPause(b, h); b.Must(h.Sync(b.Context())); b.client.Abandon() }, 0},
-		"it writes, closes and dies":               {func(b bench, h *client.Handle) { write(b, h); b.Must(h.Flush(b.Context())); b.client.Abandon() }, 0},
-		"it keeps a log":                           {writeAndPause, 0},
-		"it keeps the file open":                   {func(bench, *client.Handle) {}, 0},
-		"it closes and dies":                       {func(b bench, h *client.Handle) { b.Must(h.Close(b.Context())); crashLater(b) }, 0},
-		"it syncs and dies":                        {func(b bench, h *client.Handle) { b.Must(h.Sync(b.Context())); crashLater(b) }, 0},
+		"it maps a finished file and dies": {func(b bench, h *client.Handle) {
+			write(b, h)
+			b.Must(h.Close(b.Context()))
+			b.Must(b.create("f", os.O_RDWR).IntendStores(b.Context(), func() bool { return true }))
+			b.client.Abandon()
+		}, syscall.EIO},
+		"it maps a finished file, closes it and dies": {func(b bench, h *client.Handle) {
+			b.Must(h.Close(b.Context()))
+			h = b.create("f", os.O_RDWR)
+			b.Must(h.IntendStores(b.Context(), func() bool { return true }))
+			b.Must(h.Flush(b.Context()))
+			b.client.Abandon()
+		}, 0},
+		"it maps a finished file for reading and dies": {func(b bench, h *client.Handle) {
+			b.Must(h.Close(b.Context()))
+			b.Must(b.create("f", os.O_RDONLY).IntendStores(b.Context(), func() bool { return true }))
+			b.client.Abandon()
+		}, 0},
+		"it dies after a pause":      {func(b bench, h *client.Handle) { writeAndPause(b, h); write(b, h); b.client.Abandon() }, syscall.EIO},
+		"it pauses, closes and dies": {func(b bench, h *client.Handle) { writeAndPause(b, h); b.Must(h.Flush(b.Context())); b.client.Abandon() }, 0},
+		"it pauses, syncs and dies":  {func(b bench, h *client.Handle) { writeAndPause(b, h); b.Must(h.Sync(b.Context())); b.client.Abandon() }, 0},
+		"it writes, closes and dies": {func(b bench, h *client.Handle) { write(b, h); b.Must(h.Flush(b.Context())); b.client.Abandon() }, 0},
+		"it keeps a log":             {writeAndPause, 0},
+		"it keeps the file open":     {func(bench, *client.Handle) {}, 0},
+		"it closes and dies":         {func(b bench, h *client.Handle) { b.Must(h.Close(b.Context())); crashLater(b) }, 0},
+		"it syncs and dies":          {func(b bench, h *client.Handle) { b.Must(h.Sync(b.Context())); crashLater(b) }, 0},
 		"it closes and leaves": {func(b bench, h *client.Handle) {
 			b.Must(h.Close(b.Context()))
 			b.Must(b.client.Close(b.Context()))
@@ -141,6 +159,28 @@ func TestADirectoryIsRefusedOnceForAllThatAFencedMountWasWriting(t *testing.T) {
 		b.expectErrno("the first rename", other.Rename("shot", "next", 0), syscall.EIO)
 		b.Must(other.Rename("shot", "next", 0))
 		b.expectErrno("a replacement by one of its files", other.Rename("next/frames/149", "current", 0), syscall.EIO)
+	})
+}
+
+func TestADirectoryWaitsOnlyForASilentMountThatIsWritingBeneathIt(t *testing.T) {
+	run(t, func(b bench) {
+		other := b.Mounts[1]
+		renameAtOnce := func(from, to string) {
+			began := time.Now()
+			if b.Must(other.Rename(from, to, 0)); time.Since(began) > 100*time.Millisecond {
+				t.Errorf("the rename of %s took %v of simulated time", from, time.Since(began))
+			}
+		}
+		b.Must(errors.Join(other.Mkdir("new"), other.Mkdir("new/frames"), other.Mkdir("finished")))
+		b.Must(b.Mounts[0].WriteFile("finished/frame", []byte("new")))
+		b.Must(b.create("f", os.O_WRONLY).WriteAt(b.Context(), []byte("new"), 0))
+		b.Must(b.Mounts[0].Rename("f", "new/frames/f", 0))
+		renameAtOnce("new", "shot")
+		b.client.Abandon()
+		time.Sleep(5 * time.Second) // a rename also waits for what the mount has cached
+		renameAtOnce("finished", "final")
+		b.expectErrno("the rename before the fence", other.Rename("shot", "next", 0), syscall.EIO)
+		renameAtOnce("shot", "next")
 	})
 }
 

@@ -90,7 +90,7 @@ func (d *draft) write(ctx context.Context, part Part) error {
 		stored, end := part.through.holdIntent()
 		defer end()
 		if !stored {
-			err := d.storeIntent(ctx, func() error { return d.sendIntent(ctx, api.SetIntentRequest{Writing: true}) })
+			err := d.beginIntent(ctx)
 			if err != nil && ctx.Err() != nil {
 				return d.abandon(err) // as for any interrupted write, so that none of its process's lands later
 			} else if err != nil {

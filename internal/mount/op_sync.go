@@ -31,7 +31,7 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		err = f.record.TakeStores(r.ctx, 0, math.MaxInt64)
 	}
 	f.record.Flush()
-	f.Closes(r.isLastClose)
+	f.Closes(func() bool { return r.isLastClose(f) })
 	return r.endChange(cmp.Or(err, f.FlushFor(r.ctx, r.closer), f.DropLocks(r.ctx, in.LockOwner)))
 }
 
@@ -47,6 +47,6 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
 	f.record.Locked()
 	fs.handBack(&r, f, true)
-	f.NoteMaps(func(opener uint32) bool { return fs.hasMap(opener, f.Inode()) })
+	fs.noteMaps(f)
 	return r.endChange(cmp.Or(f.record.TakeStores(r.ctx, 0, math.MaxInt64), f.Sync(r.ctx)))
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"sync"
 	"syscall"
 	"time"
 
@@ -19,7 +20,11 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 	defer fs.follow(f.record)
 	mayBeForMap := func() bool { return !f.record.IsReadBy(uint32(r.thread())) || r.thread().IsFaulting() }
 	read := func() (int, error) {
-		if err := f.AdmitPages(r.ctx, mayBeForMap, func() bool { return fs.mayBeStoredTo(f) }); err != nil {
+		mayBeStoredTo := sync.OnceValue(func() bool { return fs.mayBeStoredTo(f) })
+		if err := f.AdmitPages(r.ctx, mayBeForMap, mayBeStoredTo); err != nil {
+			return 0, err
+		}
+		if err := f.IntendStores(r.ctx, mayBeStoredTo); err != nil {
 			return 0, err
 		}
 		if attr := f.LastAttr(); attr.Mapped && mayBeForMap() {

@@ -9,12 +9,12 @@ some publication, made for another reason, said that the writer had finished.
 
 ## The decision
 
-**A file has one list of intents. A write returns unpublished only while its file has an intent of the mount's epoch.**
+**A file has one list of intents. A write returns unpublished, and the kernel gets a page that can be stored to, only while the file has an intent of the mount's epoch.**
 
 | Step | What happens to the intent |
 |---|---|
 | A create or a truncation | It is stored in the same commit, with a row under its epoch. |
-| Any other first write | The write waits for one commit. |
+| Any other first write, or first page that can be stored to | The call waits for one commit. |
 | Each open file that wrote is closed, or the file is synced | It is removed, usually by that publication. |
 | The mount drops writes | The mount reports the loss, and only then removes the intent that says it is writing. |
 | The epoch is fenced | The fence breaks what is left, and lists each file in the directories above it. The fenced mount stores nothing. |
@@ -47,10 +47,21 @@ If it is known to lack bytes and a writer may not have heard, it takes no name a
 | Every FLUSH | A child's exit, or a shell's inner redirection, unmarks the file for as long as the task then computes. |
 | FLUSH, and a timer that stores it again if no RELEASE comes | Not built. A loop of short children would leave it unmarked much of the time, and pay two commits a child. |
 | A look at the closer's descriptors at every close | What `0d7faa3` did. Every close pays, and it gave up beyond 256 descriptors. |
-| **FLUSH if the opener's process closes its last descriptor, and otherwise RELEASE** | Chosen. The look is left out for a first close after a write. A shell's first close comes before its writes, so it is always looked at. |
+| FLUSH if the opener's process closes its last descriptor, with no look at a first close after a write | The second version. The close of a copy unmarked the file, and so did the opener's last close while a child kept it, as after Python's `Popen(stdout=f)`. |
+| The same, with a look at the opener's descendants | Not built. It misses an orphan, and a farm's agent has many old children that cannot have the file. |
+| **FLUSH if neither the opener's process nor any that was born since the open can write the file, and otherwise RELEASE** | Chosen. A look that fails, meets over 256 descriptors in a process, or takes over a second leaves it to RELEASE. That costs a commit, and at worst an error. |
 
-**`syncfs`.** With no `syncfs` ending an intent, 26 of the 168 files of `finished-file-is-moved` were refused, and `synced-file-is-moved-after-a-chmod` failed. With every one ending all,
-`early-syncfs-does-not-vouch-for-another-tasks-file` failed. They seemed to contradict each other, and do not: a `syncfs` by the thread that opened a file is that file's own sync. Nobody else's counts.
+The kernel's last process number is read at the open and at the close. If at most 256 were given out, within a second, each is tried. Otherwise all of `/proc` is listed, and filtered by time of birth.
+That takes it that the numbers do not go full circle in a second. Debian 12 and RHEL 9 have four million.
+
+**`syncfs`.** None ends an intent. The second version took a `syncfs` by the thread that had opened a file for that file's own sync, because two cases moved such a file after a death.
+But a `syncfs` names no file. A task that calls it for a checkpoint, with the head of a frame written, vouched for the frame: `open-copy-keeps-a-file-unfinished` has that.
+A file that was synced only so, and never closed, is now refused, and those two cases no longer demand its move.
+
+**Stores.** A store makes no request, but the load of its page does. So the intent is stored before the kernel gets a page that could be stored to, and lasts until the close or sync of a writer that has no map left.
+The servers' own record of a mapped delegation was not used: it ends with each recall, while the task goes on storing, and no fence finds a file by it.
+From Linux 6.6 an `mmap` drops the file's pages, so only a map has to pay. Before that, `read` fills the same pages, so any read through a descriptor with `O_RDWR` counts, as does such an open of a file that has pages.
+A task that only read the file so, and died with it open, leaves it refused. That is an error in place of half a file.
 
 **A second try.** To refuse once protects nothing from a retry loop. To refuse for ever keeps a dead task's log, and every directory above it, from being put away.
 So the rename that destroys a version is always refused, and one to a free name once. A file that was in fact whole can be copied, and the copy moved.
@@ -59,6 +70,18 @@ So the rename that destroys a version is always refused, and one to a free name 
 
 **Directories.** `killed-mounts-empty-frame-takes-no-final-name` demands a refusal that `failed-task-of-a-fenced-node-blocks-no-rerun` forbade. One error is better than half a file, so the second now allows one,
 for all the files beneath. To list each new file in all its directories would make every create span partitions, so the fence does it.
+
+**A directory before the fence.** Its rename asks the keeper of leases which mounts are silent: their connection has closed, a renewal is half a period late, or their fence is under way.
+If none is, it goes on. Otherwise it follows each file that those are writing up to the root, and waits for any mount that has one beneath it, until that is heard from or fenced.
+
+| Option | Result |
+|---|---|
+| Walk the tree | Not built. The rename would cost what is stored. |
+| Follow every file that any mount is writing, and hear from each writer beneath | Not built. It is exact, but each rename would cost the whole farm's open files, need every partition, and wait about 2 s for a living writer. |
+| **Follow only the files of silent mounts** | Chosen. A killed mount is silent as soon as its kernel closes its connections. A node that loses power is not, for up to a sixth of a lease. |
+
+The last is a choice, and no proof. A rename in that time ends as one just before the death would have.
+The rename of a directory now needs the control partition, and every partition while some mount is silent.
 
 **Another node's truncation.** To keep a writer's intent through it would refuse every rerun that begins before the dead node's fence. So it counts while the file is still empty, and not once
 another node has written it afresh. That file is whole if the dead node's writes are taken to have come first.
@@ -74,7 +97,10 @@ Calls that change something, for 20 files each, counted by the mount's metrics:
 | `touch` of a new file | 60 | 60, and the close waits for the last |
 | Five writes, each with an `fsync` | 120 | 200 |
 
-A create puts one more row, and its close deletes it. A plain close by the opening thread reads nothing in `/proc`. A fence takes one more transaction for each 64 files that were being written.
+A create puts one more row, and its close deletes it. A fence takes one more transaction for each 64 files that were being written.
+An open for writing reads one number in `/proc`. A plain close reads it again, makes one `statx` for each descriptor of its process and of younger ones, and with `O_RDWR` reads their maps.
+If the file was open for over a second, it also reads each process's `stat`. None of that is a call to a server.
+A map of a file that was not otherwise written takes one more commit, and its close another if nothing is left to publish. The rename of a directory takes one more call between servers.
 To rename a file that another node is writing waits for that node's next renewals, or its fence. Nothing was timed.
 
 The code did not shrink as the design review hoped. The mount's own judge, its second queue and one call went. The fence's step, the check of fsck and the rules about closes came.
@@ -83,9 +109,10 @@ The code did not shrink as the design review hoped. The mount's own judge, its s
 
 | Hole | Case |
 |---|---|
-| A directory that is renamed between a mount's death and its fence is not refused. | `killed-mounts-directory-waits-for-the-fence` |
-| Stores to a map store no intent. They are covered only from a create, truncation or write of that open file until its close. | `killed-mounts-file-replaces-nothing-after-stores-alone` |
-| If an opener's first close is of a copy, and follows a write, the file is unmarked until the next write. So it is after an opener's last close while a child keeps the file. No accepted write is lost. | `killed-mounts-file-replaces-nothing-after-a-closed-copy` |
+| A directory that is renamed after its writer's node has stopped dead, and before a renewal is late, is not refused. | `frozen-mounts-directory-waits-for-the-fence` |
+| Before Linux 6.6, a map that is made after an `fsync`, of pages that the kernel has already, stores no intent. Neither the map nor a store makes a request. To close it, no `fsync` could finish a file with `O_RDWR`, or each would have to drop the file's pages. | `killed-mounts-file-replaces-nothing-after-a-late-map` |
+| A descriptor that is in a socket, in an older process or registered with io_uring is not seen at its opener's close. The file is unmarked until the next write, and no accepted write is lost. Only RELEASE alone would be exact. | `killed-mounts-file-replaces-nothing-after-a-sent-descriptor` |
+| A sync looks for maps only in the opener's process. It misses a child's map of pages that the opener loaded, once the opener has unmapped them. By reading. | |
 | A file that a living node is writing can be renamed, as POSIX demands, and that node may then die. A loss that its mount cannot yet report is not seen elsewhere. | |
 | If a mount dies between a close that was not plainly the last and its RELEASE, a whole file is refused. | |
 | A directory forgets rows for files that have gone only when it is renamed, or two at each new row. | |
@@ -97,5 +124,6 @@ The README listed an `EROFS` from an `open` and a `rename`, seconds after a rejo
 Thirteen processes that opened, wrote, renamed and unlinked made 153,341 successful calls across 25 fences and rejoins. No call that began after a rejoin got `EROFS`.
 One `open` with `O_CREAT`, of a name that another node kept removing, got `ESTALE`. That fits a create that loses two races in a row, but was not traced. No `write` got it.
 
-Reading `proc/census.go` gave a cause for the first. `/proc` does not say whether a thread that waits for a core is in a system call, so until it has run for 5 ms its next call counts as old.
-`starved-task-writes-after-a-rejoin` forces that: 7 of 8 opens failed 4 s after the rejoin, and none at the usual priority. Whether the recorded errors had this cause is unknown. It is a false error, with no loss, and is not mended.
+Reading `proc/census.go` gave a cause for the first. `/proc` does not say whether a thread that waits for a core is in a system call, so until it had run for 5 ms its next call counted as old.
+`starved-task-writes-after-a-rejoin` forces that: 7 of 8 opens failed 4 s after the rejoin, and none at the usual priority. Whether the recorded errors had this cause is unknown. The thread's stack does say: if it entered the kernel by an interrupt, it is in no call.
+The census now reads that, and none of the 8 fails. It knows only the entry points of amd64, and elsewhere the false error remains.
