@@ -150,7 +150,7 @@ func (f *file) openedBy(thread uint32, under *life) *Handle {
 // Closes must come before the FlushFor of each close. If isLast says no, the file counts as being written until Release.
 func (h *Handle) Closes(isLast func() bool) {
 	h.file.mu.Lock()
-	unfinished := h.unfinished
+	unfinished := h.unfinished && h.draft.failure() == nil
 	h.file.mu.Unlock()
 	if unfinished && isLast() {
 		h.noteFinished()

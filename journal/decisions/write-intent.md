@@ -99,7 +99,7 @@ Calls that change something, for 20 files each, counted by the mount's metrics:
 
 A create puts one more row, and its close deletes it. A fence takes one more transaction for each 64 files that were being written.
 An open for writing reads one number in `/proc`. A plain close reads it again, makes one `statx` for each descriptor of its process and of younger ones, and with `O_RDWR` reads their maps.
-If the file was open for over a second, it also reads each process's `stat`. None of that is a call to a server.
+If the file was open for over a second, it also needs each process's `stat`. Closes share that listing for a second, since at first a task that ended with 300 open files read it 300 times. None of that is a call to a server.
 A map of a file that was not otherwise written takes one more commit, and its close another if nothing is left to publish: 300 calls against 200 for 50 files with Python's `mmap`.
 A create, write and close with `O_WRONLY` or `O_RDWR`, `echo >` and `cp` still made 100 calls for 50 files, on a busy machine. The rename of a directory takes one more call between servers.
 To rename a file that another node is writing waits for that node's next renewals, or its fence. Nothing was timed.

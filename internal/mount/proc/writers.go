@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -41,10 +42,43 @@ func Now() Moment {
 	return Moment{last, time.Duration(uptime.Nano())}
 }
 
+// isJustBefore reports whether the numbers that were given out until the later moment can be tried one by one.
+func (m Moment) isJustBefore(later Moment) bool {
+	return m.lastPID != 0 && later.lastPID-m.lastPID <= maxProbes && later.uptime-m.uptime <= probeTime
+}
+
+// latestListing has every process that lived at its moment. A task that closes many old files thus lists them once, and not for each.
+var latestListing struct {
+	sync.Mutex
+	at        Moment
+	processes []Process
+}
+
+func listProcesses(until Moment) (at Moment, processes []Process) {
+	l := &latestListing
+	l.Lock()
+	defer l.Unlock()
+	if l.at.uptime < until.uptime && !l.at.isJustBefore(until) {
+		l.at, l.processes = Now(), nil
+		for _, t := range Leaders() {
+			l.processes = append(l.processes, Find(uint32(t)))
+		}
+	}
+	return l.at, l.processes
+}
+
 // bornUntil returns the processes that were born between the two moments, and perhaps a few others.
 func (m Moment) bornUntil(later Moment) (born []Thread) {
-	if m.lastPID == 0 || later.lastPID-m.lastPID > maxProbes || later.uptime-m.uptime > probeTime {
-		return slices.DeleteFunc(Leaders(), func(t Thread) bool { return Find(uint32(t)).Started < uint64(m.uptime/tick) })
+	if !m.isJustBefore(later) {
+		listed, processes := listProcesses(later)
+		for _, p := range processes {
+			if p.Started >= uint64(m.uptime/tick) {
+				born = append(born, Thread(p.PID))
+			}
+		}
+		if m = listed; m.uptime >= later.uptime {
+			return born
+		}
 	}
 	for t := Thread(m.lastPID + 1); t <= Thread(later.lastPID); t++ {
 		if t.Leader() == t {
