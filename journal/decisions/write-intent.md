@@ -125,6 +125,9 @@ The README listed an `EROFS` from an `open` and a `rename`, seconds after a rejo
 Thirteen processes that opened, wrote, renamed and unlinked made 153,341 successful calls across 25 fences and rejoins. No call that began after a rejoin got `EROFS`.
 One `open` with `O_CREAT`, of a name that another node kept removing, got `ESTALE`. That fits a create that loses two races in a row, but was not traced. No `write` got it.
 
-Reading `proc/census.go` gave a cause for the first. `/proc` does not say whether a thread that waits for a core is in a system call, so until it had run for 5 ms its next call counted as old.
-`starved-task-writes-after-a-rejoin` forces that: 7 of 8 opens failed 4 s after the rejoin, and none at the usual priority. Whether the recorded errors had this cause is unknown. The thread's stack does say: if it entered the kernel by an interrupt, it is in no call.
-The census now reads that, and none of the 8 fails. It knows only the entry points of amd64, and elsewhere the false error remains.
+Reading `proc/census.go` gave a cause for the first. `/proc` does not say whether a thread that waits for a core is in a system call, so until it has run for 5 ms its next call counts as old.
+`starved-task-writes-after-a-rejoin` forces that: 7 of 8 opens failed 4 s after the rejoin, and none at the usual priority. Whether the recorded errors had this cause is unknown. It is a false error, with no loss, and is not mended.
+
+One cure was tried, in "Take a thread that was interrupted in its own code for outside any call": a thread whose stack begins with an interrupt is in no call. None of the 8 opens then failed.
+But `TestACallFromBeforeAFenceFailsHoweverSoonTheMountRejoins` failed in its only run with that, at a load average of about 270: an `unlink` from before the fence removed a later frame.
+Whether the cure caused that is unknown. The rule that a thread which has run for 5 ms has left the kernel may have. The cure was taken out, since a false error is better than a loss.

@@ -243,9 +243,7 @@ func (c *Census) look(t Thread) sighting {
 	switch call, _ := parseCall(text); {
 	case w.hasLeftTheKernel(t, false):
 	case bytes.HasPrefix(text, []byte("running")):
-		if !t.waitsInOwnCode() {
-			return running
-		}
+		return running
 	case call.Number != -1 && w.isFirstCall(text): // or else it has ended, is the kernel's own, or is in no call
 		return inside
 	}

@@ -61,20 +61,6 @@ func (t Thread) IsOutsideFUSE() bool {
 	return !running && Stack(text).has("+0x") && !Stack(text).has(" fuse_") && bytes.Equal(t.read("schedstat"), turns)
 }
 
-// waitsInOwnCode reports whether the thread is seen to have lost its processor outside of any system call, which its file "syscall" does not say.
-func (t Thread) waitsInOwnCode() bool {
-	turns := t.read("schedstat")
-	stack := Stack(t.read("stack"))
-	return stack.beginsWithInterrupt() && bytes.Equal(t.read("schedstat"), turns)
-}
-
-// beginsWithInterrupt reports whether that is how the thread entered the kernel. It knows only the names of amd64.
-func (s Stack) beginsWithInterrupt() bool {
-	frames := bytes.TrimSpace(s)
-	entry := Stack(frames[bytes.LastIndexByte(frames, '\n')+1:])
-	return entry.has(" asm_sysvec_") || entry.has(" asm_common_interrupt")
-}
-
 // ChecksPermission reports whether a request for attributes needs only the mode and the owners.
 func (s Stack) ChecksPermission() bool { return s.has(" fuse_permission") }
 
