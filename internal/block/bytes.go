@@ -147,13 +147,18 @@ func (v *volume) appendWithin(free func() uint64, arena paddock.ArenaID, r Range
 // ranges are in order. They are held when it returns, and durably so after the next sync.
 // It fails if the copy that was enlisted at version has been dropped since.
 func (v *volume) restore(arena paddock.ArenaID, version uint64, ranges []Range, data []byte) error {
+	return v.restoreWithin(v.freeBytes, arena, version, ranges, data)
+}
+
+// restoreWithin calls free under the lock, to learn how much room the bytes may have.
+func (v *volume) restoreWithin(free func(reserve uint64) uint64, arena paddock.ArenaID, version uint64, ranges []Range, data []byte) error {
 	all := Range{ranges[0].From, ranges[len(ranges)-1].To}
 	v.mu.Lock()
 	h := v.claim(arena, all)
 	var spans []span
 	err := fmt.Errorf("arena %d was dropped here: %w", arena, paddock.ErrGone)
 	if h.version >= version {
-		spans, err = v.place(arena, h, func() uint64 { return v.unkeptBytes(0) }, ranges...)
+		spans, err = v.place(arena, h, func() uint64 { return free(0) }, ranges...)
 	}
 	v.mu.Unlock()
 

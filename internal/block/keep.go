@@ -17,7 +17,8 @@ var Keep = upkeep[KeepRequest, Kept](216, "Keep")
 // A KeepRequest quotes Boot and Kept.Serial from a Description, so one that is held up undoes no later one.
 type KeepRequest struct{ Boot, Serial, Bytes uint64 }
 
-// Kept is the room that only compaction and writes to files with reservations may take. It is in memory, so the leader tells each run of the server anew.
+// Kept is the room that only compaction, writes to files with reservations, and copies that the server should already have may take.
+// It is in memory, so the leader tells each run of the server anew.
 type Kept struct {
 	// Serial counts the Keep calls since the server started, and WantedBytes is from the last.
 	Serial, WantedBytes uint64

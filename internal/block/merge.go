@@ -21,9 +21,13 @@ func (s *server) merge(ctx context.Context, request *MergeRequest) (*MergeReply,
 		return nil, err
 	}
 	reply := &MergeReply{}
+	free := s.volume.unkeptBytes
+	if request.InKeptRoom {
+		free = s.volume.freeBytes
+	}
 	var unreadable []Range
 	for _, addr := range request.Sources {
-		from := &source{peer: s.peers.To(addr), arena: request.Arena, version: request.Version}
+		from := &source{peer: s.peers.To(addr), arena: request.Arena, version: request.Version, free: free}
 		for {
 			copied, err := s.mergeFrom(ctx, from)
 			if err != nil {
@@ -51,6 +55,8 @@ type source struct {
 	peer    *wire.Client
 	arena   paddock.ArenaID
 	version uint64
+	// free is as in restoreWithin.
+	free func(reserve uint64) uint64
 	// unreadable is not asked for again, so that a bad sector keeps back nothing but itself.
 	unreadable rangeSet
 	unburied   bool // as in the reply
@@ -135,7 +141,7 @@ func (s *server) copyFrom(ctx context.Context, from *source, wanted []Range) err
 		return nil
 	}
 	s.metrics.mergedBytes.Add(float64(len(fetched.Data)))
-	return s.volume.restore(from.arena, from.version, fetched.Ranges, fetched.Data)
+	return s.volume.restoreWithin(from.free, from.arena, from.version, fetched.Ranges, fetched.Data)
 }
 
 func (f *FetchReply) intact() bool {

@@ -286,6 +286,8 @@ type MergeRequest struct {
 	Version uint64
 	Token   paddock.Token
 	Sources []string
+	// InKeptRoom lets it take the room that is kept for reservations.
+	InKeptRoom bool
 }
 
 // A MergeReply says how much was missing.

@@ -1570,8 +1570,8 @@ func (z MergeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MergeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Arena.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Arena")
@@ -1587,6 +1587,7 @@ func (z *MergeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Sources {
 		o = msgp.AppendString(o, z.Sources[za0001])
 	}
+	o = msgp.AppendBool(o, z.InKeptRoom)
 	return
 }
 
@@ -1648,6 +1649,14 @@ func (z *MergeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.InKeptRoom, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InKeptRoom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1666,6 +1675,7 @@ func (z *MergeRequest) Msgsize() (s int) {
 	for za0001 := range z.Sources {
 		s += msgp.StringPrefixSize + len(z.Sources[za0001])
 	}
+	s += msgp.BoolSize
 	return
 }
 

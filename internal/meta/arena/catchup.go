@@ -36,6 +36,7 @@ func (p *pass) catchUp(id paddock.ArenaID, record *schema.Arena, restarted []str
 }
 
 // mergeFromOthers takes what it can from those that are up, and fails unless all of them are.
+// It may take kept room, since that was counted beside this copy.
 func (p *pass) mergeFromOthers(m member, id paddock.ArenaID, record *schema.Arena) error {
 	var sources []string
 	var unfinished error
@@ -49,7 +50,7 @@ func (p *pass) mergeFromOthers(m member, id paddock.ArenaID, record *schema.Aren
 	if unfinished != nil && len(sources) == 0 {
 		return unfinished
 	}
-	if err := p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Token: record.Token, Sources: sources}); err != nil {
+	if err := p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Token: record.Token, Sources: sources, InKeptRoom: true}); err != nil {
 		return err
 	}
 	return unfinished

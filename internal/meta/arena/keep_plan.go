@@ -37,6 +37,9 @@ func (m member) keepable() uint64 {
 // isAway reports whether the server is down, and still expected back with its room.
 func (m member) isAway() bool { return !m.up && !m.departing() }
 
+// isRefilling reports whether some of the server's free room may be needed for copies that its disk has lost.
+func (m member) isRefilling() bool { return m.up && m.behind() && m.isSuspect() }
+
 // whyNotKeep returns nil if the servers can keep room for so many bytes in all. Like whyNoSite, it says ENOSPC only if waiting would not help.
 func whyNotKeep(fleet []member, copies int, bytes uint64) error {
 	withCredit := func(m member) uint64 {
@@ -72,10 +75,12 @@ type keepingPlan struct {
 
 // planKeeping has every server keep the same fraction of its room. None can need more than one copy of everything.
 // If that is too little they keep all that they have and are given back, unless the rest is on a server that may return.
+// Nor does any give up room on the strength of one that is being refilled.
 func planKeeping(fleet []member, copies int, totalBytes uint64) keepingPlan {
 	certain := certainBytes(fleet, copies, member.keepable)
 	plan := keepingPlan{map[string]uint64{}, certain >= totalBytes}
 	awaitsServer := slices.ContainsFunc(fleet, member.isAway)
+	awaitsRefill := totalBytes > 0 && slices.ContainsFunc(fleet, member.isRefilling)
 	for _, m := range fleet {
 		most := totalBytes + keptSlackBytes
 		switch room := m.keepable(); {
@@ -87,6 +92,9 @@ func planKeeping(fleet []member, copies int, totalBytes uint64) keepingPlan {
 			plan.bytes[m.name] = min(most, m.said.Kept.WantedBytes)
 		default:
 			plan.bytes[m.name] = most
+		}
+		if awaitsRefill && m.available() && !m.isRefilling() {
+			plan.bytes[m.name] = max(plan.bytes[m.name], min(most, m.said.Kept.WantedBytes))
 		}
 	}
 	return plan
