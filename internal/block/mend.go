@@ -81,12 +81,15 @@ func (s *server) mend(ctx context.Context, request *MendRequest) (*MendReply, er
 	if !errors.Is(err, paddock.ErrCorrupt) && !errors.Is(err, paddock.ErrGone) {
 		return &MendReply{}, err
 	}
-	dead := false
+	dead, rotten := false, errors.Is(err, paddock.ErrCorrupt)
 	s.volume.inspect(piece.Arena, func(h *holding) { dead = h.dead.overlaps(rangeOf(piece)) })
 	if dead {
 		return nil, fmt.Errorf("the piece is discarded: %w", paddock.ErrGone)
 	}
 	data, err := s.findPiece(ctx, piece, request.Sources)
+	if rotten && paddock.Transient(err) {
+		s.damaged.add(piece.Arena) // or nothing would read it again when the source is back
+	}
 	if err != nil {
 		return nil, err
 	}

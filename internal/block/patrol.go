@@ -82,7 +82,7 @@ func (v *volume) setPatrolPosition(arena paddock.ArenaID) {
 	}
 }
 
-// A damageList has the arenas in which the patrol has found a bad piece, until the leader has stored that.
+// A damageList has the arenas in which the patrol has found a bad piece, or a mend has had to leave one, until the leader has stored that.
 type damageList struct {
 	mu     sync.Mutex
 	arenas map[paddock.ArenaID]bool

@@ -143,10 +143,14 @@ func (r *Reader) fetchFromAny(ctx context.Context, addrs []string, part schema.P
 	if len(errs) == 0 {
 		return nil, fmt.Errorf("arena %d has no copy to read: %w", part.Arena, paddock.ErrUnavailable)
 	}
-	return nil, errors.Join(errs...)
+	err := errors.Join(errs...)
+	if errors.Is(err, paddock.ErrCorrupt) && errors.Is(err, paddock.ErrUnavailable) {
+		r.report(ctx, part)
+	}
+	return nil, err
 }
 
-// report has the bad copy of a piece mended. If the report is lost, the next reader or the scrubber makes another.
+// report has the bad copy of a piece mended, now or when a sound one is back. If the report is lost, the next reader or the scrubber makes another.
 func (r *Reader) report(ctx context.Context, part schema.Piece) {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()

@@ -7,10 +7,13 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/net/route"
 )
 
 // A sighting is a piece in use, as one transaction saw it.
@@ -24,6 +27,8 @@ type sighting struct {
 	hidden bool
 	// deleted says that only the trash has its file.
 	deleted bool
+	// offline says that fsck is running.
+	offline bool
 }
 
 func (e *examiner) sight(ctx context.Context, k kv.Key) (s *sighting, err error) {
@@ -33,7 +38,7 @@ func (e *examiner) sight(ctx context.Context, k kv.Key) (s *sighting, err error)
 		if h, ok := q.holdingUnder(k); ok {
 			record := q.inode(h.owner.Inode)
 			s = &sighting{h, arena.ReadLayout(tx, h.piece.Arena), q.path(h.owner.Inode), arena.WentBack(tx, k.Partition()), q.isHidden(k, &h.owner),
-				record != nil && len(record.Links) == 0 && record.InTrash()}
+				record != nil && len(record.Links) == 0 && record.InTrash(), schema.Checker.Read(tx, paddock.Control) != 0}
 		}
 		return nil
 	})
@@ -87,6 +92,11 @@ func (x *examination) judgeCopies(ctx context.Context, k kv.Key) error {
 		f := s.finding(BadCopy, "are missing or corrupt on %v", v.unsound)
 		f.Sound, f.Unsound = v.sound, v.unsound
 		x.report(f)
+	case v.awaitsSource && !s.offline:
+		// It cannot be mended yet. The report has its copy counted as unproved, and the next pass makes up for one that is lost.
+		ctx, cancel := context.WithTimeout(ctx, verifyTime)
+		defer cancel()
+		route.Call(ctx, x.store.Router(), paddock.Control, api.ReportDamage, &api.DamageReport{Piece: *s.piece})
 	}
 	return nil
 }
@@ -123,6 +133,7 @@ func (x *examination) settledVerdict(ctx context.Context, s *sighting) (v verdic
 	if len(v.sound) > 0 && slices.ContainsFunc(missed, func(server string) bool { return slices.Contains(healing, server) }) {
 		healing = append(healing, v.lacking...)
 	}
+	v.awaitsSource = len(v.sound) == 0 && len(v.unsound) > len(v.lacking)
 	for _, server := range healing {
 		if len(v.sound) == 0 {
 			x.noteSilent(server)
@@ -140,6 +151,8 @@ type verdict struct {
 	sound, unsound []string
 	// lacking are those of the unsound that do not have it at all.
 	lacking []string
+	// awaitsSource says that some copy is corrupt, and none was found sound.
+	awaitsSource bool
 }
 
 func (x *examination) verdicts(ctx context.Context, l arena.Layout, pieces []schema.Piece) []verdict {
