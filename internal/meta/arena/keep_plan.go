@@ -55,13 +55,13 @@ func whyNotKeep(fleet []member, copies int, bytes uint64) error {
 		m.up = m.up || m.isAway()
 		return withCredit(m)
 	}
-	registered := func(member) uint64 { return 1 }
+	inService := slices.DeleteFunc(slices.Clone(fleet), func(m member) bool { return !m.available() })
 	switch {
 	case certainBytes(fleet, copies, member.keepable) >= bytes:
 		return nil
 	case certainBytes(fleet, copies, withCredit) >= bytes:
 		return errSetAside
-	case bytes < schema.MaxNumber && certainBytes(fleet, copies, withAbsent) >= bytes || certainBytes(fleet, copies, registered) == 0:
+	case bytes < schema.MaxNumber && certainBytes(fleet, copies, withAbsent) >= bytes || len(roomByDomain(inService, member.keepable)) < copies:
 		return errRoomIsAway
 	}
 	return errNoRoomToKeep
