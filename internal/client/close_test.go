@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -39,7 +41,7 @@ func TestASyncOfTheClientPublishesEveryFileAndReportsALossOnce(t *testing.T) {
 		for _, want := range []syscall.Errno{syscall.EIO, 0} {
 			name := fmt.Sprint(int(want))
 			b.Must(b.create(name, os.O_WRONLY).WriteAt(ctx, []byte("open"), 0))
-			b.expectErrno("the sync", b.client.Sync(ctx), want)
+			b.expectErrno("the sync", b.syncfs(ctx), want)
 			b.expectPublished(name, []byte("open"))
 		}
 	})
@@ -57,4 +59,9 @@ func TestAPartThatArrivesAfterTheKernelWasCutOffDoesNotEndTheOpenCall(t *testing
 		b.Must(b.Mounts[0].Unmount())
 		b.expectPublished("f", []byte("whole"))
 	})
+}
+
+func (b bench) syncfs(ctx context.Context) error {
+	err := b.client.FlushAll(ctx)
+	return cmp.Or(b.client.TakeLoss(), err)
 }

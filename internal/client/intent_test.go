@@ -52,7 +52,7 @@ func TestAFileReplacesAnotherOnlyIfItsWriterFinishedOrLives(t *testing.T) {
 			b.Must(earlier.Close(b.Context()))
 		}, syscall.EIO},
 		"its mount is stopped":   {func(b bench, h *client.Handle) { write(b, h); b.Must(b.client.Close(b.Context())) }, syscall.EIO},
-		"it dies after a syncfs": {func(b bench, h *client.Handle) { write(b, h); b.Must(b.client.Sync(b.Context())); crashLater(b) }, syscall.EIO},
+		"it dies after a syncfs": {func(b bench, h *client.Handle) { write(b, h); b.Must(b.syncfs(b.Context())); crashLater(b) }, syscall.EIO},
 		"it dies after another program's append": {func(b bench, h *client.Handle) {
 			write(b, h)
 			another := b.create("f", os.O_WRONLY|os.O_APPEND)

@@ -235,7 +235,7 @@ func TestAnotherNodesLostStoresFailNoSyncedWriteAndNoSyncOfTheMount(t *testing.T
 		here.Must(here.fault(ours, true))
 		here.client.Return(ours.Inode())
 		here.Must(errors.Join(there.fault(theirs, true), here.Fence(there.client.Epoch()), here.fault(ours, true)))
-		here.Must(errors.Join(ours.WriteAt(ctx, []byte("new"), 0), ours.SyncWrite(ctx), here.client.Sync(ctx)))
+		here.Must(errors.Join(ours.WriteAt(ctx, []byte("new"), 0), ours.SyncWrite(ctx), here.syncfs(ctx)))
 		here.expectLostStores("a sync of the file", ours.Sync(ctx))
 	})
 }

@@ -72,7 +72,7 @@ func (f *file) isLocked() bool {
 	return len(f.client.lockers.matching(f.inode, func(l *locker) bool { return l.life.ended() == nil && l.holding.any() })) > 0
 }
 
-// SyncUnasked is Sync where there may be nobody to tell of a failure. So it is no waiter, and has no stores dropped.
+// SyncUnasked is FlushAll and TakeLoss where there may be nobody to tell of a failure. So it is no waiter, and has no stores dropped.
 func (c *Client) SyncUnasked(ctx context.Context) (err error) {
 	var publications errgroup.Group
 	for _, f := range c.files.all() {
@@ -87,5 +87,5 @@ func (c *Client) SyncUnasked(ctx context.Context) (err error) {
 	case <-ctx.Done():
 		err = gaveUp(ctx)
 	}
-	return cmp.Or(c.losses.reportAny(&c.heard), err)
+	return cmp.Or(c.TakeLoss(), err)
 }

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -80,7 +79,7 @@ func (fs *filesystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.St
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	if in.Fh == fusedev.WholeFilesystem && r.thread().MayBeIn(unix.SYS_SYNCFS) {
-		return r.endChange(cmp.Or(fs.takeUnmarkedStores(r.ctx), fs.client.Sync(r.ctx)))
+		return r.endChange(fs.syncAll(r.ctx))
 	}
 	return r.endChange(fs.client.FlushAll(r.ctx)) // sync(2) and umount(2) tell of no error, so they must not use up the report of a loss
 }

@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"syscall"
@@ -9,13 +11,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Before Linux 6.18 syncfs(2) fails by a flag of the loop device (fusedev/tripwire.go), which the first caller to look clears for all the others.
+// The client tells of a dropped write once, and a syncfs(2) does not say which descriptor it came through. Before Linux 6.18 it also
+// fails by a flag of the loop device (fusedev/tripwire.go), which the first caller to look clears for all the others.
 // But each caller also hears of any write-back that has failed on the filesystem since it opened its descriptor. So the mount makes one fail, on the probe file.
 // That takes a map, which a mount must not make itself: it could not end, if it were killed with a page of that dirty.
 
 const dirtierName = "paddock-dirty"
 
-// tellingEveryCaller wraps what a syncfs(2) waits for on such a kernel.
+// syncAll answers the request of a syncfs(2). No other is answered between the taking of a loss and the kernel's hearing of it.
+func (fs *filesystem) syncAll(ctx context.Context) error {
+	err := cmp.Or(fs.takeUnmarkedStores(ctx), fs.client.FlushAll(ctx))
+	fs.tellingLoss.Lock()
+	defer fs.tellingLoss.Unlock()
+	return cmp.Or(fs.tellingEveryCaller(fs.client.TakeLoss)(), err)
+}
+
+// tellingEveryCaller wraps a step of syncfs(2), so that the kernel remembers its failure for every descriptor that is open.
 func (fs *filesystem) tellingEveryCaller(sync func() error) func() error {
 	return func() error {
 		err := sync()
