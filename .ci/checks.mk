@@ -59,8 +59,9 @@ linux-6.1/%: $(call unless_built,build bin/linux-6.1.deb)
 HEAVIEST = internal/lab/sim/sabotage internal/lab/sim internal/client internal/store internal/meta/check
 VIRTUAL_TESTS = $(addprefix race/,$(HEAVIEST) $(filter-out $(HEAVIEST) $(CLUSTERS),$(PACKAGES))) \
 	$(addprefix plain/,$(call packages_with,bubble.Main))
-SIMULATIONS = $(addprefix sim/,fixed fresh rebuilds replicas fences rollbacks backups holds features healing)
+SIMULATIONS = $(addprefix sim/,features fixed fresh replicas backups rebuilds healing fences holds rollbacks)
 FUZZERS = $(addprefix fuzz/,$(call functions,Fuzz\w*,$(PACKAGES)))
+VIRTUAL_CHECKS = fuzz/internal/block/FuzzJournal $(SIMULATIONS) $(FUZZERS) model
 
 # Some tests read files and run programs whose changes Go's cache of results cannot see; hence -count.
 race/%:
