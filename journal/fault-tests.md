@@ -245,6 +245,14 @@ A `syncfs` by the thread that opened a file counts as that file's own sync. With
 | `newFile` in `fs/namespace/extents_test.go`, `TestACallThatFinishesAnothersCut…` | They first store the room that is kept, since they run with no block servers. They expect the same. |
 | `lab/hostile` | A mount may call the new `Reserved` and `Purge`. |
 
+### Healing
+
+| Test | Change |
+|---|---|
+| `TestFsckWaitsForNothingThatOnlyItCanMend` | Its planted records are restated with states. Two can no longer be stored, and became a move whose only copy is filling, and an unproved copy that was never made. One with an unknown state was added. |
+| `TestArenaThatAnEarlierVersionStoredIsDropped` | Its old record goes through `schema.Migrate`, as it would on a disk. |
+| `TestArenaThatListsTooFewServersIsGivenItsCopies`, and other tests that plant records | They store through `schema.PutArena`, so that the index matches. |
+
 ### The trash
 
 | Test | Change |
