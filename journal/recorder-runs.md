@@ -1,0 +1,55 @@
+# Format 6 under an independent recorder
+
+An independent recorder, which shares no code with Paddock, ran loads through six mounts while it killed, paused, cut off and fenced nodes, and replaced their disks.
+It recorded every call, and held the record to the promises. Each run ends with a reading of everything, `fsck --verify-data`, the deletion of every file, and a restore of each backup.
+
+Each seed was new, and ran once, on five cores of a machine whose load average was 50 to 420. Neither the loads nor the checker were changed for them.
+The two mounts that used to lack root's powers were ordinary ones.
+
+| Seed | At | Form | Calls | Faults | Lost | Wrong | Other needless errors or waits | Needless errors after a mapper's death | Necessary errors | Verdict |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 7101 | `ad1ee7f0` | Every load | 62,200 | 30 | 0 | 0 | 5 | 10 | 2 | **Fails** |
+| 7102 | `91cd81e4` | Tasks are killed too | 64,202 | 32 | 0 | 0 | 3 | 0 | 2 | **Fails** |
+| 7103 | `f8af47dd` | The disks fill | 15,093 | 23 | 0 | 0 | 0 | 0 | 0 | Holds |
+| 7104 | `a6ab3e72` | Power cuts, three faults at once | 49,239 | 41 | 0 | 0 | 0 | 0 | 0 | Holds |
+| 7105 | `a6ab3e72` | Five metadata servers, rebuilds, two backups | 47,906 | 29 | 0 | 0 | 6 | 0 | 0 | **Fails** |
+| 7109 | `b75ade20` | Power cuts, disks, drains and scrubs, under four heavier loads | 37,447 | 39 | 0 | 0 | 0 | 0 | 0 | Holds |
+| 7106 | `b75ade20` | The disks fill | 14,930 | 25 | 0 | 1 | 0 | 0 | 0 | **Fails** |
+
+The runs from 7104 on have the new healing, the block servers' checksums and reserved room. The loads call `fallocate` for one byte only, so they do not test that a reservation holds.
+
+## The violations
+
+| Seeds | What | Cause |
+|---|---|---|
+| 7101, 7105 | Eleven commits of SQLite in WAL mode were still waiting 20 s after the last fault, and took up to 92 s. | They match the open bug `sqlite-wal-goes-on-after-a-death`. No committed row was lost. |
+| 7101 | Ten `EIO`s for the users of a shared map. | Each followed the fence of another mount that had used the map: the open bug `death-after-a-look-fails-no-map`. |
+| 7102 | Three `syncfs` calls gave `EIO` on healthy mounts. | Before each, its mount had logged that it dropped a killed task's unconfirmed writes: an interrupted write once, and a close that another node overtook twice. [The manual](../docs/races.md#writes) says so. The recorder excuses that only for one of its loads. |
+| 7106 | After a restore, `status` never said that all was well. | It was right. The backup was taken while the load had filled the disks with 1,092 MiB, and the restored ones held 1,089 MiB, or 91%. Its only problems were about room, nobody was catching up, and every read and the `fsck` passed. The recorder takes any problem for a violation. |
+
+## Revocations, as an operator
+
+The authority was kept apart from the servers throughout.
+
+| Trial | Outcome |
+|---|---|
+| An upgrade from a killed `0d7faa3`; a clean restart; ten kills of every server as it starts; a restart with one server down; notes that turn read-only and back; a new machine for one server | None needed an operator. The revoked credential was refused after the upgrade, by the new machine alone, and at the end. |
+| A backup of format 5 or 6, restored on new machines away from the authority | No mount was admitted, even an administrator's, and even after a restart. After `status` beside the authority only the revoked one was refused, though every server was killed at once. A second restore kept both revocations. |
+| Stopped copies of format 5 or 6 on new machines | No mount was admitted until `status`. |
+| The same, where `joined/` cannot be written | Format 6 held. **Format 5 admitted the revoked credential.** The systemd unit leaves a server so until somebody makes that directory. |
+
+The last is fixed in `a6ab3e72` (`older-copies-keep-a-revocation-without-room-for-notes`). A disk of formats 2 to 5 does not say whether its server kept notes, so one without a note is now taken for a copy.
+The price is that a farm which could never write notes needs one `status` beside the authority after its upgrade. We preferred that to a forgotten revocation.
+
+The argument of [Why no server can know](../docs/store.md#why-no-server-can-know) is sound, provided that whatever was left out is something that the promises let stay down.
+Its second way out omitted that the servers admit revoked credentials between their start and the restore. It now says so.
+
+## A second reading of changed tests
+
+This covers [the changes](fault-tests.md#tests-that-changed-with-format-6) for root's mounts, for maps and for the servers. They are as strict as before, or went with mounts that are now refused, except for these.
+
+- A deleted subtest of `TestCallsThatAreNotCounted` was the only check that we found of a long synced append through the pages beside a reader. A process with an io_uring still takes that path. `long-append-through-the-pages-is-whole` restores the check, and holds.
+- `report-after-a-killed-job-follows-its-write` is looser: it no longer wants a line whose write was refused.
+- One promise is weaker. A restore on the farm's own machines used to need no authority, and now keeps mounts out until one comes. `second-restore-needs-no-authority` holds only because it mounts nothing.
+- `lost-lock-bars-a-map-beside-a-reopened-file`, which is new with this format, was changed to let its bystander die of `SIGBUS`. Its author had not listed that.
+- `changed-mode-binds-without-handles` and `new-task-with-an-old-number-may-write-without-ptrace` went together with their controls, and have no twin for an ordinary mount.
