@@ -16,7 +16,7 @@
 // Package proc reads that in /proc, for these and for several below. admission.go refuses the callers that are not there.
 //
 //	write_calls.go      where a write(2) ends, so that it is published whole
-//	write_kills.go      whether a long one through the pages was killed before its end
+//	write_paged.go      whether one through the pages was killed before its end, and what the rest was
 //	write_synced.go     how one that must be synced is published before any of it is answered
 //	write_killed.go     where the offset belongs after a call whose caller was killed
 //	write_copies.go     where a sendfile(2) or a copy_file_range(2) ends

@@ -116,7 +116,7 @@ func (fs *filesystem) publishForWriter(r *request) {
 	file := fs.inodes.Use(r.inode)
 	defer file.Done()
 	if file.Writer() == uint32(r.thread()) {
-		fs.client.Between(r.inode, uint32(r.thread())) // it may hold the file's lock, which a probe would wait for
+		fs.between(r.inode, uint32(r.thread())) // it may hold the file's lock, which a probe would wait for
 		fs.client.Publish(r.ctx, r.inode)
 	}
 }
@@ -142,7 +142,7 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 		v.locked()
 		return fuse.Status(errLockTaken)
 	}
-	fs.client.Between(fs.nodes.Inode(in.NodeId), 0) // the kernel holds the inode's lock
+	fs.between(fs.nodes.Inode(in.NodeId), 0) // the kernel holds the inode's lock
 	if fs.refusesTwin(in.NodeId, proc.Thread(in.Pid)) {
 		return stale
 	}

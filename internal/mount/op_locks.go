@@ -48,7 +48,7 @@ func (fs *filesystem) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	if in.Pid != 0 {
-		fs.client.Between(r.inode, in.Pid)
+		fs.between(r.inode, in.Pid)
 	}
 	f := fs.files.get(in.Fh)
 	f.record.Heard(in.Pid)

@@ -40,7 +40,6 @@ type openFile struct {
 
 	// These find the ends of its calls; see write_calls.go.
 	synced      syncedCall
-	paged       pagedCall
 	copies      sync.Map    // of copyCall, by proc.Thread
 	wasFull     atomic.Bool // its last part
 	probing     atomic.Bool
@@ -176,6 +175,9 @@ func (fs *filesystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 }
 
 func (fs *filesystem) release(f *openFile) {
+	if c := fs.pagedCallOf(f.Inode()); c != nil && c.file == f {
+		fs.endPagedCall(c)
+	}
 	if f.LeavesStalePages() {
 		_ = f.record.Drop(context.Background()) // the recall after the fence goes on trying
 	}

@@ -24,7 +24,7 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 // Lseek is asked only for SEEK_DATA and SEEK_HOLE.
 func (fs *filesystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
-	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
+	fs.between(r.inode, 0) // the kernel holds the inode's lock
 	err := fs.takeStores(&r)
 	if err != nil {
 		return r.end(err)

@@ -16,7 +16,7 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	r := fs.begin(cancel, &in.InHeader)
 	r.ctx.savesWrites = true
 	if in.Pid != 0 {
-		fs.client.Between(r.inode, in.Pid)
+		fs.between(r.inode, in.Pid)
 	}
 	f := fs.files.get(in.Fh)
 	f.record.Heard(in.Pid)
@@ -44,7 +44,7 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	if f.isAmidCopy(r.thread()) {
 		return r.endChange(nil)
 	}
-	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
+	fs.between(r.inode, 0) // the kernel holds the inode's lock
 	f.record.Locked()
 	fs.handBack(&r, f, true)
 	fs.noteMaps(f)

@@ -41,13 +41,15 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	part := client.Part{Data: data, Offset: in.Offset, Author: r.caller, Call: fs.callOf(f, r.thread(), call, len(data))}
 	// Where calls cannot be told apart, one that follows a short part is all but certainly new.
 	part.Counted = !f.wasFull.Swap(len(data) == maxPartBytes) && f.direct && !call.IsCounted()
+	fs.endPagedCallBefore(f, &part)
 	if part.Append, err = appends(r, call, in.Flags); err == nil {
 		err = fs.checkOffset(r, f, call, &part)
 	}
-	if !f.direct {
-		f.paged.watchForKill(r, call, &part)
-	}
 	synced := in.Flags&syscall.O_DSYNC != 0
+	if !f.direct && err == nil {
+		taken := fs.watchPaged(r, f, call, &part, synced)
+		defer func() { taken(err) }()
+	}
 	if rest, goesOn := f.followCopy(r.thread(), call, &part); goesOn {
 		rest.fsyncFollows, synced = synced && !f.syncs && !f.direct, f.syncs
 		defer func() {
@@ -70,7 +72,7 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	if err := fs.takeWhole(r, f, call, part, true); err != nil {
 		return err
 	}
-	fs.client.Between(r.inode, 0)
+	fs.between(r.inode, 0)
 	if err = f.SyncWrite(r.ctx); err != nil { // no FSYNC follows a direct write
 		f.synced.giveUp(part.Offset, r.thread().IsKilled())
 	}
@@ -85,7 +87,7 @@ func (f *openFile) take(r *request, part client.Part, cached bool) error {
 	w := vfs.Write{Thread: uint32(r.thread()), Offset: part.Offset, Data: part.Data, Appends: part.Append, Cached: cached,
 		Ordered: f.stores && r.fs.inodes.HasStorableMaps(), Copies: part.Call != nil && part.Call.Stepwise, Begun: f.Continues(&part) || f.Err() != nil}
 	if !w.Begun {
-		r.fs.client.Between(r.inode, 0) // before any wait for a delegation, whose release may be waiting for that end
+		r.fs.between(r.inode, 0) // before any wait for a delegation, whose release may be waiting for that end
 	}
 	if cached && !r.fs.sparesGaps.Load() && (f.stores || f.OthersMayStore()) {
 		w.Abandon = f.AbandonPages
@@ -103,7 +105,7 @@ func (f *openFile) take(r *request, part client.Part, cached bool) error {
 func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
 	r.findFsetid()
-	fs.client.Between(r.inode, 0) // the kernel holds the inode's lock
+	fs.between(r.inode, 0) // the kernel holds the inode's lock
 	f, end := fs.files.get(in.Fh), in.Offset+in.Length
 	change := vfs.Change{Thread: in.Pid, Resizes: true, Reaches: &end}
 	if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {

@@ -52,7 +52,7 @@ func (f *openFile) takeUnlessAmbiguous(r *request, w vfs.Write, take func() erro
 			return f.record.Write(r.ctx, w, take)
 		}
 	}
-	r.fs.client.Between(r.inode, 0) // it is its call's first part
+	r.fs.between(r.inode, 0) // it is its call's first part
 	return cmp.Or(f.record.Extend(r.ctx), err)
 }
 

@@ -93,7 +93,7 @@ func (fs *filesystem) probe(f *openFile) (works bool) {
 			defer f.probing.Store(false)
 			fs.probes <- struct{}{}
 			defer func() { <-fs.probes }()
-			f.unreachable.Store(!kernel{fs}.Lock(f.Inode(), func() { fs.client.Between(f.Inode(), 0) }))
+			f.unreachable.Store(!kernel{fs}.Lock(f.Inode(), func() { fs.between(f.Inode(), 0) }))
 		}()
 	}
 	return !f.unreachable.Load()

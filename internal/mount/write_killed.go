@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -12,16 +13,19 @@ import (
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
-// A call that was fetched whole (write_synced.go) is in the file whole, even if its caller is killed. But the kernel moves the open
+// A call that was fetched whole (write_synced.go, write_paged.go) is in the file whole, even if its caller is killed. But the kernel moves the open
 // file's offset only by the parts that it sent, and asks nothing. Whoever shares that open file would write into the middle of the call.
 // So a write at that offset is refused until the mount has moved the offset to the end of the call.
 
 // A lag is such an offset. It lasts until it has been mended, whatever other calls come meanwhile.
 type lag struct {
-	left, end uint64
+	left []uint64 // where the kernel may have left it
+	end  uint64
 	// stuck says that the last try reached no descriptor of the open file.
 	stuck atomic.Bool
 }
+
+func (l *lag) isAt(offset uint64) bool { return offset != l.end && slices.Contains(l.left, offset) }
 
 // menderPause lets the mender queue for the offset's lock, which the refused caller holds. It only spares that caller more tries.
 const menderPause = time.Millisecond
@@ -31,7 +35,7 @@ var errLags = errors.New("the file's offset lies within the write of a killed pr
 // abandon notes that the kernel has left the offset there, and will send no more of the call. It needs mu.
 func (s *syncedCall) abandon(left uint64) {
 	if s.seeks && s.arrived > 0 && s.taken > s.arrived {
-		s.lag.Store(&lag{left: left, end: s.next.offset + s.taken - s.arrived})
+		s.lag.Store(&lag{left: []uint64{left}, end: s.next.offset + s.taken - s.arrived})
 	}
 	s.arrived = 0
 }
@@ -66,7 +70,7 @@ func (fs *filesystem) checkOffset(r *request, f *openFile, call proc.Call, part 
 	switch {
 	case l == nil || part.Append || call.NamesOffset():
 		return nil
-	case part.Offset != l.left:
+	case !l.isAt(part.Offset):
 		if call.Buffers() > 0 { // which went by the open file's offset, so that has moved
 			s.lag.CompareAndSwap(l, nil)
 		}
@@ -115,7 +119,7 @@ func (fs *filesystem) mend(f *openFile) {
 				return
 			}
 			at, err := unix.Seek(fd, 0, unix.SEEK_CUR)
-			if err == nil && uint64(at) == l.left {
+			if err == nil && l.isAt(uint64(at)) {
 				_, err = unix.Seek(fd, int64(l.end), unix.SEEK_SET)
 			}
 			if err == nil {

@@ -65,7 +65,7 @@ func (fs *filesystem) lookedUp(r *request, name schema.Link) (_ paddock.Inode, i
 
 // publishLocked is for a file whose lock the kernel holds, so that no write is under way. It is about to get a name.
 func (fs *filesystem) publishLocked(r *request, file paddock.Inode) error {
-	fs.client.Between(file, 0)
+	fs.between(file, 0)
 	return fs.publishFile(*r, file)
 }
 

@@ -220,6 +220,21 @@ func (f *File) wroteThrough(w Write, right bool) {
 	}
 }
 
+// Bypass runs take, which gives the client bytes that the kernel has never seen. It waits for nothing, so its caller may hold any lock.
+// Pages that lack those bytes are never published, and no read(2) begins until they are gone.
+func (f *File) Bypass(offset, end uint64, take func() error) (err error) {
+	f.mu.Lock()
+	defer f.unlock()
+	f.markStale(f.pagesIn(pagesOf(offset, end)))
+	f.unlocked(func() { err = take() })
+	f.markStale(f.pagesIn(pagesOf(offset, end)))
+	if f.readers > 0 {
+		f.recall()
+		f.miscopied = f.recalled
+	}
+	return err
+}
+
 // outlastMiscopies comes between the settling of the size and a read(2). It reports whether the size must be settled again.
 //
 // An append is copied to the end that it has found, over whatever another node has put there. So no read goes on
