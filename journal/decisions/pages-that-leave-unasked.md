@@ -59,9 +59,9 @@ Our first form lost the report on the other side: a survivor that had not report
 | A write clears pages and never asks | A transcript published the page. | A page that is loaded beside such a write is never published, and fails the next sync. A map can show its zeros until the recall. |
 | A stale size beside a truncation | In a transcript the reply landed after 10 s. The kernel then had 5 bytes and the record 20, for good. We found no order in which a third thread's late reply does harm. | The `stat` fails after 10 s. |
 | One of two `syncfs` calls misses an error | 6.1 told all six callers, since `mark_buffer_write_io_error` there sets the filesystem's error sequence. 6.12 does not. With the loop device forced on 7.3, five of six succeeded. | A write-back on the probe file is made to fail, which sets that sequence: none of six. To keep failing the loop device's page would not do, as its flag is one bit. |
-| A killed long write through the pages | 3 of 3 were left in part on 7.3, and 1 of 3 on 6.1. | One of over 1,044,481 bytes is dropped, and fails the file's writers. To do so for short ones would fail a database's other users at many a kill, so those stay as on a local disk. |
+| A killed long write through the pages | 3 of 3 were left in part on 7.3, and 1 of 3 on 6.1. | One of over 1,044,481 bytes is dropped, and fails the file's writers. To do so for short ones would fail a database's other users at many a kill, so those are [finished from a copy](calls-in-parts.md). |
 | A long read by `io_submit` mixes two writes | 35 of 363 did. | It is read again, as `pread` is: 0 of 131. |
-| So does one by io_uring | 36 of 195 did. | **Open.** Its parts are 1 MiB, like the whole calls of many programs, and nothing shows the request. To refuse a part after a change would fail a program that rewrites a file in place. |
+| So does one by io_uring | 36 of 195 did. | [It now ends with a short count](calls-in-parts.md), unless it has many buffers. |
 | `sendfile` meets zeros | 11 million calls beside 586 local appends, with a real-time task on the readers' processor, met none. That kernel did not preempt its own code, so this shows little. | Not reproduced. On 6.1 `generic_file_splice_read` asks for the size, so the reader is waited for. Later `filemap_splice_read` asks nothing. |
 
 SQLite's commits in WAL mode waited 36 to 94 s after a node's death. `sqlite-wal-goes-on-after-a-death` shows why. A torn map refuses locks until all from before the death are gone, and each open connection keeps one.

@@ -49,10 +49,9 @@ We guessed that a live program which retries a failed synced write would be move
 They get `EOPNOTSUPP` before a byte is taken. The first version also refused `splice` into an `O_SYNC` file, which ordinary programs do, and which was never promised whole. That works again.
 The stable writes of the kernel's NFS server would be refused. It was never tried.
 
-**Still open:** a write through the kernel's pages that is killed stays in part, as on ext4 (`killed-write-through-the-pages-is-whole`). To fetch it whole would cost every
-write that crosses a page a copy from its caller's memory, and the caller's memory is gone by the time that a close shows the kill. We did not try it.
+A killed write through the kernel's pages stayed in part, as on ext4. [That was cured later](calls-in-parts.md).
 
-**Also open:** since Linux 6.6 a `read` through such an `O_RDWR` descriptor can mix two writes (`one-read-of-pages-sees-one-state`: 104 of 482 reads, and 70 of 287 at `0d7faa3`).
+**Still open:** since Linux 6.6 a `read` through such an `O_RDWR` descriptor can mix two writes (`one-read-of-pages-sees-one-state`: 104 of 482 reads, and 70 of 287 at `0d7faa3`).
 We found it by porting that case to a ring. By reading, the kernel there asks nothing before it reads cached pages. To keep those descriptors off the pages would end it, but would refuse fio's synced writes through io_uring.
 
 ## Creates and NFS
@@ -84,4 +83,4 @@ These tried only what such mounts did:
 These lost the suffix `-without-ptrace`, and run on an ordinary mount: `killed-short-synced-append-is-whole`, `killed-mount-exits-beside-a-log`, `idle-task-writes-beside-a-hung-mount`,
 `synced-writes-at-the-end-beside-a-map-spare-others`, `plain-write-works-after-remount-sync`, `no-false-capabilities`, `failed-write-lengthens-nothing`, `pipefuls-are-not-taken-for-a-copy`,
 `racing-rewrites-give-no-error` and `unsynced-rwf-append-overwrites-nothing`. The first of them had torn records because an untraced writer went through the pages.
-A writer that has an io_uring still does (1 and 2 of 30 logs), which is the open case above. Other cases that needed the pages now set up a ring to get them.
+A writer that has an io_uring still does (1 and 2 of 30 logs), until the cure above. Other cases that needed the pages now set up a ring to get them.

@@ -71,3 +71,20 @@ With `O_DIRECT` on 7.3, 288 of 655 calls mixed two writes before, and 0 of 810 a
 A program that loops gets the next state from its next call, as one that loops over `read` does. The first guess was that 7.3 asks as 6.12.124 does, and the plain case still failed there, in 53 to 65 of about 550 calls.
 
 It costs a short direct read one more entry in a table, and no request or look in `/proc` unless the file has changed. Calls of 32-bit programs are not recognised, nor is a `splice` through the pages on 6.1.
+
+## Two more that are not the kernel's
+
+Neither has a proof, since in each the filesystem is asked and could give an error. They are open because every error that we found would reach programs that work today.
+
+**A `read` through the pages, from Linux 6.6** (`one-read-of-pages-sees-one-state`). In 6.12, `fuse_cache_read_iter` refreshes the attributes only if the mount has asked for automatic invalidation, or the read goes beyond the size.
+The mount does not ask for that there, so a read of cached pages begins unheard, and a recall cannot wait for it. On 6.1 it does ask, and each read begins with a `GETATTR`.
+
+| Option | Why it was not taken |
+|---|---|
+| Ask for automatic invalidation on every kernel | It would be a cure. But the setting is for the whole mount, and turns off explicit invalidation: each new mtime or size would drop all pages of any mapped file, in the thread that gets the reply. Not tried. |
+| Open a descriptor that can read for direct I/O, always | It would be a true error, but for the writes: `O_SYNC` through io_uring or from a 32-bit program would get `EOPNOTSUPP` from 256 bytes. `synced-megabytes-through-io-uring-are-written` is such a program. |
+| The same, unless it has `O_DIRECT` | `fcntl` can clear that flag, so the class would stay open, and buffered writers would still break. |
+| After a drop, find the readers that sleep at a missing page, and fill their memory again | Nothing shows how much each has copied, and reads by io_uring show no memory at all. |
+
+**A read by io_uring into many buffers** (`one-long-read-sees-one-state-io-uring-vector`). `fuse_direct_io` cuts a part wherever it has filled 256 slots, each with a run of one page at most. So any part of 256 bytes or more can have another behind it,
+and a `READ` has no field that tells that one from a new call. To fail each part that follows overwritten bytes would fail every program that rewrites a file in place through a ring.
