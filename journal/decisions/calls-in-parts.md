@@ -25,12 +25,13 @@ A reader on the same node can see the first parts until the killed process has e
 Its parts were 1 MiB, like the whole calls of many programs. Now `max_read` is 1,044,481 bytes, as `max_write` is. A read into one buffer goes on only after a part of just that length, which no program asks for.
 The mount sums such parts. After a change it reads them again, and ends the call with a short count only if they differ, so appends and writes elsewhere end nothing (`io-uring-reads-are-full-beside-other-changes`).
 
-The first form still mixed 25 of 111 reads. We had read in 6.1 and 6.12 that a worker does not follow up a short read. A trace on 7.3 showed the same part asked for again at once, and answered as a new call.
-The part is now refused twice: 0 of 81. On a kernel that does not ask again, the program's own next read at that offset can get that `EINTR`.
+The first form still mixed 25 of 111 reads. We had read in 6.1 and 6.12 that a worker does not follow up a short read. But a trace on 7.3 showed the same part asked for again at once, and answered as a new call. Both sources do that for a read that is not handed to a worker.
+The part is now refused twice: 0 of 81. Where the kernel does not ask again, the program's own next read at that offset can get that `EINTR`.
 
 **What it costs.** A read of exactly 1 MiB into aligned memory is two requests, and was one. One of 4 MiB is five, and was four. We did not time that. To keep 1 MiB would have given `EINTR` to programs that rewrite a file in place in such blocks.
 
-Before Linux 6.6 the read goes through the pages, and begins with a `GETATTR`. A recall now waits for it as for a `read`, until its worker's stack shows no request.
+**Before Linux 6.6 it is still open.** There the read goes through the pages, and 5 of 15 mixed two writes. We had a recall wait for the ring's worker as for a `read`, and 3 of 14 still did.
+A trace showed no worker: the caller reads within `io_uring_enter`, with many a `GETATTR` and nothing to tell a new request from the rest of one. That code was not kept.
 
 ## Three cases on an emulated Linux 6.1
 
