@@ -3,7 +3,7 @@
 ## A killed write through the pages
 
 The kernel ends a part at each page that it has filled only partly and does not have in full, so even a short write can have three. It sends no more once its caller is killed.
-In `killed-short-write-through-the-pages-is-whole`, 24 of 24 files had a torn record. Before Linux 6.6 every `O_RDWR` descriptor is written that way.
+In `killed-records-through-the-pages-are-whole`, 24 of 24 files had a torn record. Before Linux 6.6 every `O_RDWR` descriptor is written that way.
 
 | Option | Outcome |
 |---|---|
