@@ -91,8 +91,8 @@ func (d *draft) write(ctx context.Context, part Part) error {
 		defer end()
 		if !stored {
 			err := d.beginIntent(ctx)
-			if err != nil && ctx.Err() != nil {
-				return d.abandon(err) // as for any interrupted write, so that none of its process's lands later
+			if err != nil && ctx.Err() != nil && d.file.hasPiece(func(*piece) bool { return true }) {
+				return d.abandon(err) // so that no earlier write of a killed process lands later
 			} else if err != nil {
 				return d.refuse(ctx, &part, err)
 			}
