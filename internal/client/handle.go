@@ -58,8 +58,8 @@ func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flag
 			return nil, err
 		}
 	}
-	if flags&(syscall.O_WRONLY|OpenToKeep) == 0 {
-		if err := c.checkNoCopy(who, inode); err != nil {
+	if Wants(flags) == access.Read {
+		if err := c.checkNoCopy(ctx, who, func(move refusedMove) bool { return move.source == inode }); err != nil {
 			return nil, err
 		}
 	}

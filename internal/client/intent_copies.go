@@ -1,41 +1,61 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"syscall"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 // Python's shutil.move and Perl's File::Copy answer any error of rename(2) by copying, which would put an incomplete file in place after all.
-// So the thread that was refused a new name is also refused its next open of that file or directory. Everybody else can read it.
+// So the thread that was refused a new name is also refused the first step of such a copy, once: a read-only open of the file,
+// or a mkdir of the new name. That ends when the source is emptied or removed. Everybody else can read it.
 
-// watchedMovers is more threads than are between a refused rename and their next open.
+// watchedMovers is more threads than are between a refused rename and their next step.
 const watchedMovers = 1024
 
-// refusedMoves has the inode that each thread was last refused a name for.
-type refusedMoves = *lru.Cache[uint32, paddock.Inode]
+type refusedMove struct {
+	source paddock.Inode
+	to     schema.Link
+	// emptiedAt is the source's at the refusal. It is unknown if the servers did not answer.
+	emptiedAt uint64
+	isKnown   bool
+}
+
+// refusedMoves has each thread's last one.
+type refusedMoves = *lru.Cache[uint32, refusedMove]
 
 func newRefusedMoves() refusedMoves {
-	moves, _ := lru.New[uint32, paddock.Inode](watchedMovers) // fails only for a size below 1
+	moves, _ := lru.New[uint32, refusedMove](watchedMovers) // fails only for a size below 1
 	return moves
 }
 
-// NoteMove takes the outcome of a rename or a link of the inode.
-func (c *Client) NoteMove(who Caller, inode paddock.Inode, err error) {
+// NoteMove takes the outcome of a rename or a link of the source.
+func (c *Client) NoteMove(ctx context.Context, who Caller, source paddock.Inode, to schema.Link, err error) {
 	if errno := paddock.Errno(err); errno == syscall.EIO || errno == syscall.ENOSPC {
-		c.refusedMoves.Add(who.Thread, inode)
+		ctx, cancel := context.WithTimeout(ctx, reportPatience)
+		defer cancel()
+		attr, err := c.GetAttr(ctx, source)
+		c.refusedMoves.Add(who.Thread, refusedMove{source, to, attr.EmptiedAt, err == nil})
 	} else if c.refusedMoves.Contains(who.Thread) {
 		c.refusedMoves.Remove(who.Thread)
 	}
 }
 
-func (c *Client) checkNoCopy(who Caller, inode paddock.Inode) error {
-	if refused, ok := c.refusedMoves.Peek(who.Thread); !ok || refused != inode || who.Thread == 0 {
+// checkNoCopy fails if the caller's call would begin a copy in the place of its refused move.
+func (c *Client) checkNoCopy(ctx context.Context, who Caller, begins func(refusedMove) bool) error {
+	move, ok := c.refusedMoves.Peek(who.Thread)
+	if !ok || !begins(move) || who.Thread == 0 {
 		return nil
 	}
 	c.refusedMoves.Remove(who.Thread)
-	return fmt.Errorf("inode %d may lack bytes, and this thread has just been refused its move: %w", inode, syscall.EIO)
+	attr, err := c.GetAttr(ctx, move.source)
+	if paddock.Errno(err) == syscall.ESTALE || err == nil && (attr.Links == 0 || move.isKnown && attr.EmptiedAt != move.emptiedAt) {
+		return nil
+	}
+	return fmt.Errorf("inode %d may lack bytes, and this thread has just been refused its move: %w", move.source, syscall.EIO)
 }

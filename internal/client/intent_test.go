@@ -13,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 func TestAFileReplacesAnotherOnlyIfItsWriterFinishedOrLives(t *testing.T) {
@@ -184,18 +185,35 @@ func TestADirectoryWaitsOnlyForASilentMountThatIsWritingBeneathIt(t *testing.T) 
 	})
 }
 
-func TestOnlyTheThreadThatWasRefusedAMoveIsRefusedItsNextOpen(t *testing.T) {
+func TestOnlyTheThreadThatWasRefusedAMoveIsRefusedACopy(t *testing.T) {
 	run(t, func(b bench) {
 		ctx, file, mover := b.Context(), b.create("f", os.O_WRONLY).Inode(), client.Caller{Thread: 7}
-		open := func(who client.Caller) error { _, err := b.client.Open(ctx, who, file, os.O_RDONLY); return err }
-		b.client.NoteMove(mover, file, syscall.EXDEV)
-		b.Must(open(mover))
-		b.client.NoteMove(mover, file, syscall.EIO)
-		b.Must(open(client.Caller{Thread: 8}))
-		b.expectErrno("its open", open(mover), syscall.EIO)
-		b.Must(open(mover))
-		b.client.NoteMove(mover, paddock.Root, syscall.ENOSPC)
-		_, err := b.client.OpenDir(ctx, mover, paddock.Root)
-		b.expectErrno("its listing", err, syscall.EIO)
+		refuse := func(source paddock.Inode, err error) {
+			b.client.NoteMove(ctx, mover, source, schema.Link{Dir: paddock.Root, Name: "final"}, err)
+		}
+		open := func(who client.Caller, flags int) error { _, err := b.client.Open(ctx, who, file, flags); return err }
+		mkdir := func(name string) (api.Attr, error) {
+			return b.client.Make(ctx, mover, api.MakeRequest{Dir: paddock.Root, Name: name, Mode: syscall.S_IFDIR | 0o755})
+		}
+		refuse(file, syscall.EXDEV)
+		b.Must(open(mover, os.O_RDONLY))
+		refuse(file, syscall.EIO)
+		b.Must(errors.Join(open(client.Caller{Thread: 8}, os.O_RDONLY), open(mover, os.O_RDWR)))
+		b.expectErrno("its open", open(mover, os.O_RDONLY), syscall.EIO)
+		b.Must(open(mover, os.O_RDONLY))
+		refuse(file, syscall.EIO)
+		b.Must(errors.Join(b.Mounts[1].WriteFile("f", []byte("again")), open(mover, os.O_RDONLY)))
+
+		staging, err := mkdir("staging")
+		b.Must(err)
+		refuse(staging.Inode, syscall.ENOSPC)
+		_, err = b.client.OpenDir(ctx, mover, staging.Inode)
+		b.Must(err)
+		_, err = mkdir("final")
+		b.expectErrno("its mkdir", err, syscall.EIO)
+		refuse(staging.Inode, syscall.ENOSPC)
+		b.Must(b.Mounts[1].Rmdir("staging"))
+		_, err = mkdir("final")
+		b.Must(err)
 	})
 }

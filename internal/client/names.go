@@ -9,6 +9,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
@@ -73,6 +74,11 @@ func (c *Client) May(who Caller, attr *api.Attr, want uint32) error {
 
 // Make is mkdir(2), mknod(2) or symlink(2), by the type in the request's mode.
 func (c *Client) Make(ctx context.Context, who Caller, request api.MakeRequest) (api.Attr, error) {
+	if request.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+		if err := c.checkNoCopy(ctx, who, func(move refusedMove) bool { return move.to == schema.Link{Dir: request.Dir, Name: request.Name} }); err != nil {
+			return api.Attr{}, err
+		}
+	}
 	request.Umask = who.Umask
 	who.OnlyAdds = true
 	reply, err := change(ctx, c, who, request.Dir.Partition(), api.Make, &request)

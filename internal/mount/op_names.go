@@ -199,7 +199,7 @@ func (fs *filesystem) Link(cancel <-chan struct{}, in *fuse.LinkIn, name string,
 	if err == nil {
 		attr, err = fs.change(&r, source, vfs.Change{}, func() (api.Attr, error) { return fs.link(&r, source, name) })
 	}
-	fs.client.NoteMove(r.caller, source, err)
+	fs.client.NoteMove(r.ctx, r.caller, source, schema.Link{Dir: r.inode, Name: name}, err)
 	if second && errors.Is(err, syscall.ESTALE) {
 		err = syscall.ENOENT // as a local filesystem says of a source that lost its last name after it was looked up
 	}
@@ -251,7 +251,7 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 			return fs.rename(&r, source, target, request)
 		})
 	}
-	fs.client.NoteMove(r.caller, moved, err)
+	fs.client.NoteMove(r.ctx, r.caller, moved, schema.Link{Dir: request.ToDir, Name: to}, err)
 	return r.endChange(err)
 }
 

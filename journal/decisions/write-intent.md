@@ -66,7 +66,7 @@ A task that only read the file so, and died with it open, leaves it refused. Tha
 **A second try.** To refuse once protects nothing from a retry loop. To refuse for ever keeps a dead task's log, and every directory above it, from being put away.
 So the rename that destroys a version is always refused, and one to a free name once. A file that was in fact whole can be copied, and the copy moved.
 
-**A copy in place of the move.** To refuse every open would hide a dead task's log. Only the thread that was refused the name is refused its next open of that file or directory.
+**A copy in place of the move.** To refuse every open would hide a dead task's log. Only the thread that was refused the name is refused [the first step of a copy](what-a-refused-move-bars.md).
 
 **Directories.** `killed-mounts-empty-frame-takes-no-final-name` demands a refusal that `failed-task-of-a-fenced-node-blocks-no-rerun` forbade. One error is better than half a file, so the second now allows one,
 for all the files beneath. To list each new file in all its directories would make every create span partitions, so the fence does it.
