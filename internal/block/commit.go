@@ -26,6 +26,8 @@ type batch struct {
 	records []byte
 	freed   []chunk
 	synced  chan struct{}
+	// writtenBytes is the size of the earlier writes whose checksums it has.
+	writtenBytes uint64
 }
 
 func newBatch() *batch { return &batch{synced: make(chan struct{})} }

@@ -257,7 +257,7 @@ func (s *server) write(ctx context.Context, request *WriteRequest) (*Credit, err
 	if err != nil {
 		return nil, err
 	}
-	s.volume.noteSum(request.Arena, r, request.Sums)
+	s.volume.noteWritten(request.Arena, r, request.Sums)
 	s.metrics.wrote(len(request.Data))
 	return s.volume.topUpCredit(request.Arena), nil
 }

@@ -97,6 +97,16 @@ func (v *volume) noteSum(arena paddock.ArenaID, r Range, sums []uint32) {
 	}
 }
 
+// noteWritten is noteSum for a write. A crash has the pieces read whose checksums it loses, so those of a large burst get a sync as it ends.
+func (v *volume) noteWritten(arena paddock.ArenaID, r Range, sums []uint32) {
+	v.noteSum(arena, r, sums)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.open.writtenBytes += r.Length(); v.open.writtenBytes >= sampleBytes && v.writingBytes == 0 {
+		v.commitWanted.Ring()
+	}
+}
+
 // storeLastSums asks for a sync once writing has paused, since no write will bring one for the checksums of the last.
 func (v *volume) storeLastSums() {
 	v.mu.Lock()

@@ -45,6 +45,9 @@ None of the rejected ones was built.
 - The first version read 91, 177 and 135 MiB in three runs of six. We blamed checksums that had yet to be synced, and fixed that to no effect. The likely cause was a proof that waited for a seal: it left the copies unproved, so they were read whole at every retry.
   A simulated power cut of both copies showed it plainly, with 1.7 GB read for 200 MiB. Such a proof now leaves the copies behind.
 - `thinned-archive-heals` failed twice. Its 2.4 million packed pieces of a few bytes each got a checksum, in one sorted list. Such pieces now get none.
+- Rot that a reader or the scrubber met while the other copy was down had been mended only because that server's restart read everything (`rot-found-beside-a-down-server-is-mended`).
+  A mend that must wait now has the copy stored as unproved. To do so in every `Verify` would have each proof of a lost piece call for another.
+- A power cut of both copies read 27 to 35 MB, and passed its test's limit in 7 runs of 52, since the last sync's pieces had no stored checksum. A burst of 4 MiB or more now gets its sync at once.
 - An arena that fsck recorded with one copy went unnoticed for a minute. Fsck now records copies as unproved, and `status` looks at the first unhealed arena.
 
 ## What it costs
