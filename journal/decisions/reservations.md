@@ -44,7 +44,7 @@ had no room, or kept it until the trash expired. The census that frees unlinked 
 - That a floor makes a dead writer harmless. Its unpublished pieces lie in the kept room until they are swept, and its rerun would be refused meanwhile. A reserved write now waits 45 s for that.
 - That compaction should leave kept room alone, as a rebuild does. On a device only compaction frees partly dead chunks, so a floor that was not met would have stopped the one thing that could meet it.
 - That a merge should never take kept room. On five full servers with 120 MiB reserved, one with a new disk was told to keep nearly all of it, and never got its copies back
-  (`new-disk-is-refilled-beside-a-reservation`). To cap what the emptiest domain keeps would cure only like servers. So a catch-up may take kept room, and the others give up none meanwhile.
+  (`new-disk-is-refilled-beside-a-reservation`). To cap what the emptiest domain keeps would cure only like servers. So a catch-up may take kept room, and reservations count only on what it is sure to leave.
 - That a lost server's room is simply gone. With one of two lost, `fallocate` gave `ENOSPC` on empty disks, where a write waits (`allocation-waits-for-a-lost-server`).
 - That reserved writes could be stored one by one, as all others are when space is low. Calls of 1,000 bytes would then take four times their room, so they are buffered as if on credit.
 

@@ -34,7 +34,7 @@ const (
 
 var (
 	errNoRoomToKeep = fmt.Errorf("the block servers have no room for the reservation: %w", syscall.ENOSPC)
-	errRoomIsAway   = fmt.Errorf("a block server that may have room for the reservation is down: %w", paddock.ErrBusy)
+	errRoomIsAway   = fmt.Errorf("a block server that may have room for the reservation is down, or is being refilled: %w", paddock.ErrBusy)
 	errNotKept      = fmt.Errorf("a block server has yet to keep room for reservations: %w", paddock.ErrBusy)
 )
 

@@ -38,7 +38,22 @@ func (m member) keepable() uint64 {
 func (m member) isAway() bool { return !m.up && !m.departing() }
 
 // isRefilling reports whether some of the server's free room may be needed for copies that its disk has lost.
-func (m member) isRefilling() bool { return m.up && m.behind() && m.isSuspect() }
+func (m member) isRefilling() bool { return m.up && m.behind() && m.standsIn() }
+
+// afterRefills returns the fleet with the least room that refills can leave. No server can come to hold more than all the others do.
+func afterRefills(fleet []member) []member {
+	fleet, allBytes := slices.Clone(fleet), uint64(0)
+	for _, m := range fleet {
+		allBytes += m.said.UsedBytes
+	}
+	for i, m := range fleet {
+		if m.isRefilling() {
+			owed, room := allBytes-min(allBytes, 2*m.said.UsedBytes), m.said.Room(block.ForReservations)
+			fleet[i].said.FreeBytes, fleet[i].said.Kept.Bytes, fleet[i].said.CreditBytes = room-min(room, owed), 0, 0
+		}
+	}
+	return fleet
+}
 
 // whyNotKeep returns nil if the servers can keep room for so many bytes in all. Like whyNoSite, it says ENOSPC only if waiting would not help.
 func whyNotKeep(fleet []member, copies int, bytes uint64) error {
@@ -57,9 +72,9 @@ func whyNotKeep(fleet []member, copies int, bytes uint64) error {
 	}
 	inService := slices.DeleteFunc(slices.Clone(fleet), func(m member) bool { return !m.available() })
 	switch {
-	case certainBytes(fleet, copies, member.keepable) >= bytes:
+	case certainBytes(afterRefills(fleet), copies, member.keepable) >= bytes:
 		return nil
-	case certainBytes(fleet, copies, withCredit) >= bytes:
+	case certainBytes(afterRefills(fleet), copies, withCredit) >= bytes:
 		return errSetAside
 	case bytes < schema.MaxNumber && certainBytes(fleet, copies, withAbsent) >= bytes || len(roomByDomain(inService, member.keepable)) < copies:
 		return errRoomIsAway
@@ -74,13 +89,12 @@ type keepingPlan struct {
 }
 
 // planKeeping has every server keep the same fraction of its room. None can need more than one copy of everything.
-// If that is too little they keep all that they have and are given back, unless the rest is on a server that may return.
-// Nor does any give up room on the strength of one that is being refilled.
+// If that is too little they keep all that they have and are given back, unless the rest is on a server that may return, or is being refilled.
 func planKeeping(fleet []member, copies int, totalBytes uint64) keepingPlan {
+	fleet = afterRefills(fleet)
 	certain := certainBytes(fleet, copies, member.keepable)
 	plan := keepingPlan{map[string]uint64{}, certain >= totalBytes}
-	awaitsServer := slices.ContainsFunc(fleet, member.isAway)
-	awaitsRefill := totalBytes > 0 && slices.ContainsFunc(fleet, member.isRefilling)
+	awaitsServer := slices.ContainsFunc(fleet, member.isAway) || slices.ContainsFunc(fleet, member.isRefilling)
 	for _, m := range fleet {
 		most := totalBytes + keptSlackBytes
 		switch room := m.keepable(); {
@@ -92,9 +106,6 @@ func planKeeping(fleet []member, copies int, totalBytes uint64) keepingPlan {
 			plan.bytes[m.name] = min(most, m.said.Kept.WantedBytes)
 		default:
 			plan.bytes[m.name] = most
-		}
-		if awaitsRefill && m.available() && !m.isRefilling() {
-			plan.bytes[m.name] = max(plan.bytes[m.name], min(most, m.said.Kept.WantedBytes))
 		}
 	}
 	return plan

@@ -42,3 +42,16 @@ func TestKeptRoomHoldsTheReservationsWhereverEachPieceGoes(t *testing.T) {
 		}
 	}
 }
+
+func TestNoReservationCountsOnTheRoomThatARefillNeeds(t *testing.T) {
+	const mib = 1 << 20
+	emptied, full := member{name: "emptied", up: true}, member{name: "full", up: true}
+	emptied.record.Domain, emptied.record.Disk, full.record.Domain = "a", 1, "b"
+	emptied.said.Boot, emptied.said.Disk, emptied.said.FreeBytes = 1, 2, 100*mib
+	full.said.UsedBytes, full.said.FreeBytes = 60*mib, 240*mib
+	for bytes, want := range map[uint64]error{30 * mib: nil, 80 * mib: errRoomIsAway, 120 * mib: errNoRoomToKeep} {
+		if got := whyNotKeep([]member{emptied, full}, 2, bytes); got != want {
+			t.Errorf("a reservation of %d MiB gets %v, not %v", bytes/mib, got, want)
+		}
+	}
+}
