@@ -188,7 +188,7 @@ Most lay in two rules that guess: whether a dead mount had finished a file, and 
 
 ## Tests that changed with format 6
 
-Each row gives its author's reason. [A second reader](#the-second-reading) checked those of the write intent and the trash. The rest had not been checked when this was written.
+Each row gives its author's reason. [A second reader](#the-second-reading) checked those of the write intent and the trash. [Another](recorder-runs.md#a-second-reading-of-changed-tests) checked those of root's mounts, maps and the servers. The rest had not been checked when this was written.
 
 ### One write intent
 

@@ -3,7 +3,7 @@
 An independent recorder, which shares no code with Paddock, ran loads through six mounts while it killed, paused, cut off and fenced nodes, and replaced their disks.
 It recorded every call, and held the record to the promises. Each run ends with a reading of everything, `fsck --verify-data`, the deletion of every file, and a restore of each backup.
 
-Each seed was new, and ran once, on five cores of a machine whose load average was 50 to 420. Neither the loads nor the checker were changed for them.
+Each seed was new, and ran once, on five cores of a machine whose load average was 50 to 420. These are all the runs, in their order. Neither the loads nor the checker were changed for them.
 The two mounts that used to lack root's powers were ordinary ones.
 
 | Seed | At | Form | Calls | Faults | Lost | Wrong | Other needless errors or waits | Needless errors after a mapper's death | Necessary errors | Verdict |
@@ -15,6 +15,8 @@ The two mounts that used to lack root's powers were ordinary ones.
 | 7105 | `a6ab3e72` | Five metadata servers, rebuilds, two backups | 47,906 | 29 | 0 | 0 | 6 | 0 | 0 | **Fails** |
 | 7109 | `b75ade20` | Power cuts, disks, drains and scrubs, under four heavier loads | 37,447 | 39 | 0 | 0 | 0 | 0 | 0 | Holds |
 | 7106 | `b75ade20` | The disks fill | 14,930 | 25 | 0 | 1 | 0 | 0 | 0 | **Fails** |
+| 7108 | `666524f5` | Every load | 41,026 | 27 | 0 | 0 | 0 | 4 | 0 | **Fails** |
+| 7107 | `4c6b0077` | Permissions, still directories and inputs, harder | 45,293 | 34 | 0 | 0 | 0 | 0 | 0 | Holds |
 
 The runs from 7104 on have the new healing, the block servers' checksums and reserved room. The loads call `fallocate` for one byte only, so they do not test that a reservation holds.
 
@@ -23,7 +25,7 @@ The runs from 7104 on have the new healing, the block servers' checksums and res
 | Seeds | What | Cause |
 |---|---|---|
 | 7101, 7105 | Eleven commits of SQLite in WAL mode were still waiting 20 s after the last fault, and took up to 92 s. | They match the open bug `sqlite-wal-goes-on-after-a-death`. No committed row was lost. |
-| 7101 | Ten `EIO`s for the users of a shared map. | Each followed the fence of another mount that had used the map: the open bug `death-after-a-look-fails-no-map`. |
+| 7101, 7108 | Fourteen `EIO`s for the users of a shared map. | Each followed the fence of another mount that had used the map: the open bug `death-after-a-look-fails-no-map`. |
 | 7102 | Three `syncfs` calls gave `EIO` on healthy mounts. | Before each, its mount had logged that it dropped a killed task's unconfirmed writes: an interrupted write once, and a close that another node overtook twice. [The manual](../docs/races.md#writes) says so. The recorder excuses that only for one of its loads. |
 | 7106 | After a restore, `status` never said that all was well. | It was right. The backup was taken while the load had filled the disks with 1,092 MiB, and the restored ones held 1,089 MiB, or 91%. Its only problems were about room, nobody was catching up, and every read and the `fsck` passed. The recorder takes any problem for a violation. |
 
@@ -49,7 +51,7 @@ Its second way out omitted that the servers admit revoked credentials between th
 This covers [the changes](fault-tests.md#tests-that-changed-with-format-6) for root's mounts, for maps and for the servers. They are as strict as before, or went with mounts that are now refused, except for these.
 
 - A deleted subtest of `TestCallsThatAreNotCounted` was the only check that we found of a long synced append through the pages beside a reader. A process with an io_uring still takes that path. `long-append-through-the-pages-is-whole` restores the check, and holds.
-- `report-after-a-killed-job-follows-its-write` is looser: it no longer wants a line whose write was refused.
+- `report-after-a-killed-job-follows-its-write` is looser: it no longer wants a line whose write was refused. So is the program of the synced writes through io_uring, which accepts a refusal if the file then has none of the bytes.
 - One promise is weaker. A restore on the farm's own machines used to need no authority, and now keeps mounts out until one comes. `second-restore-needs-no-authority` holds only because it mounts nothing.
 - `lost-lock-bars-a-map-beside-a-reopened-file`, which is new with this format, was changed to let its bystander die of `SIGBUS`. Its author had not listed that.
 - `changed-mode-binds-without-handles` and `new-task-with-an-old-number-may-write-without-ptrace` went together with their controls, and have no twin for an ordinary mount.
