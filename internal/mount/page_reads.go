@@ -115,8 +115,6 @@ func (fs *filesystem) settleFor(r *request, f *openFile) (uint64, error) {
 		}, func() {}))
 	} else if hidden == nil && call.IsCopy() {
 		err = fs.beginCopyStep(r, f, call, count)
-	} else if err == nil && call.Number < 0 && fs.threads.Stack(reader).ServesRing() { // whose reads are not counted
-		err = f.record.BeginRead(r.ctx, uint32(reader), unlessStuck(reader.IsBetweenRingRequests, func() {}))
 	}
 	if err != nil {
 		return 0, err

@@ -50,18 +50,7 @@ func (s Stack) Renames() bool {
 func (s Stack) Truncates() bool { return s.has(" notify_change") }
 
 // IsOutsideFUSE reports whether the thread has ended, or is seen to sleep where no call of FUSE is under way.
-func (t Thread) IsOutsideFUSE() bool { return t.isOutside(" fuse_") }
-
-// ringWork is on the stack of a worker of io_uring for as long as it carries out a request.
-const ringWork = " io_wq_submit_work"
-
-// ServesRing reports whether it is a worker of io_uring that carries out a request.
-func (s Stack) ServesRing() bool { return s.has(ringWork) }
-
-// IsBetweenRingRequests reports whether such a worker has ended, or is seen to sleep with no request.
-func (t Thread) IsBetweenRingRequests() bool { return t.isOutside(ringWork) }
-
-func (t Thread) isOutside(function string) bool {
+func (t Thread) IsOutsideFUSE() bool {
 	// The stack of a thread that runs can come out in part. This one is off its processor first, and gets no other turn until after.
 	turns := t.read("schedstat")
 	_, running, _ := t.BlockedIn()
@@ -69,7 +58,7 @@ func (t Thread) isOutside(function string) bool {
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) {
 		return true
 	}
-	return !running && Stack(text).has("+0x") && !Stack(text).has(function) && bytes.Equal(t.read("schedstat"), turns)
+	return !running && Stack(text).has("+0x") && !Stack(text).has(" fuse_") && bytes.Equal(t.read("schedstat"), turns)
 }
 
 // ChecksPermission reports whether a request for attributes needs only the mode and the owners.
