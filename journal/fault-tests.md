@@ -276,6 +276,16 @@ It found the changes to the write intent's and the trash's tests as strict as be
 - `TestARestoreBesideAPurge…` rests on a race that it does not show to have hit. The exit status was checked once through real mounts.
 - `allocation-fits-beside-the-trash` had a variant that allocated just after a plain delete, which has no successor.
 
+### Later changes
+
+| Test | Change |
+|---|---|
+| `finished-file-is-moved`, `synced-file-is-moved-after-a-chmod` | **Looser:** they no longer end a file's writing by `syncfs`, since a task's `syncfs` for a checkpoint vouched for its half frame. `open-copy-keeps-a-file-unfinished` demands that refusal. A second reading agreed that the rule forces it. |
+| `death-of-a-read-only-mapper-fails-no-fsync` | Unchanged, but out of `cases/quick`. It gave its false `EIO` once in the checks, at a load of 200 on 32 cores. The mount gives its search of `/proc` 2 s, and then takes a map for writable. That is the likely cause, and was not traced. So the case watches the clock, and the known issues say so. |
+
+`every-syncfs-hears-of-a-failure` failed in the same run: 4 of 6 calls succeeded. That was a bug. From Linux 6.18 only the first `syncfs` after a loss failed, and the others failed only if they had reached the mount before it.
+`syncfs-hears-of-a-loss-that-another-heard` shows it with no race, at `0d7faa3` too. Every kernel now has the failure stored in the superblock, as older ones already did.
+
 ## Failures of format 6 that are not explained
 
 All were on a busy machine, and each case held when it was run again with less beside it. Load is the likely cause, and was not proved.

@@ -40,3 +40,7 @@ A traced build showed one cause in all three. A part that the mount had fetched 
 so the write was dropped whole, and each later call on the shared descriptor got `EIO`. With that limit at 100 s the third case held. The other two then met no `EIO`, but took 61 s for each of their three turns, and ran out of time.
 
 So a slow machine gives an error there, and no wrong answer. `killed-write-that-waits-is-absent-and-told-of` forces the same on any machine.
+
+## A design that lost
+
+Letting a recall wait for a read of pages by io_uring did not stop that read from mixing two writes on Linux 6.1. The commits "Let a recall wait for a read of pages by io_uring" and "Take back the recall's wait for a read of pages by io_uring" add and remove it.
