@@ -1,6 +1,14 @@
 # What the fixes since `0d7faa3` cost
 
-The format and the protocol rise to 6. These are counts, and none of it was timed.
+The format and the protocol rise to 6. Timed in turn on one quiet machine with 32 cores, by the method of [the benchmarks](../docs/benchmarks.md#results):
+
+| | `0d7faa3` | `e046175` | Ratio of medians | MooseFS, after each turn |
+|---|---|---|---|---|
+| Main job, files/s | 1,390, 1,523, 1,518 | 1,491, 1,380, 1,443 | 0.95 | 2,072, 2,382, 2,363, 2,422, 2,488, 2,354 |
+| Job start, tasks/s | 108, 118, 131 | 127, 118, 108 | 1.00 | 317, 320, 317, 315, 302, 255 |
+| Stolen processor time, s | 15, 17, 13 | 5, 16, 34 | | 4, 3, 9, 4, 6, 43 |
+
+Both differences are within the range of `0d7faa3`. The fixes were not timed one by one, so the rest are counts.
 
 | Fix | Cost |
 |---|---|
@@ -11,6 +19,7 @@ The format and the protocol rise to 6. These are counts, and none of it was time
 | [Forgotten revocations](decisions/forgotten-revocations.md) | After a restore, or a start without the notes, no mount is admitted until a command is run beside the authority. |
 | [Last-second snapshots](decisions/first-disks-and-last-seconds.md) | Block servers that all restart beside a stopped partition take no writes until it is back. |
 | [Reservations](decisions/reservations.md#what-it-costs) | An allocation that needs more room takes two commits, and calls to every block server. With three failure domains, only two thirds of the free room can be reserved. |
+| [Calls in parts](decisions/calls-in-parts.md) | An aligned direct read of 1 MiB is two requests. |
 | [A serial for each hard link](decisions/link-serials.md) | A field in the format and the protocol. |
 
 # What the fixes since `7e310c6` cost

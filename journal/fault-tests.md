@@ -281,6 +281,7 @@ It found the changes to the write intent's and the trash's tests as strict as be
 | Test | Change |
 |---|---|
 | `finished-file-is-moved`, `synced-file-is-moved-after-a-chmod` | **Looser:** they no longer end a file's writing by `syncfs`, since a task's `syncfs` for a checkpoint vouched for its half frame. `open-copy-keeps-a-file-unfinished` demands that refusal. A second reading agreed that the rule forces it. |
+| `TestTwoMountsActAsOneFilesystem`, "holes are found and punched" | It zeroed a range of 1 TiB, which reservations now refuse, and so failed in the checks. It demands that refusal, and that the file is unchanged by it. Small ranges are zeroed and a terabyte is punched, with the same assertions after them. The author of reservations did not make this change, and nobody else has read it. |
 | `death-of-a-read-only-mapper-fails-no-fsync` | Unchanged, but out of `cases/quick`. It gave its false `EIO` once in the checks, at a load of 200 on 32 cores. The mount gives its search of `/proc` 2 s, and then takes a map for writable. That is the likely cause, and was not traced. So the case watches the clock, and the known issues say so. |
 
 `every-syncfs-hears-of-a-failure` failed in the same run: 4 of 6 calls succeeded. That was a bug. From Linux 6.18 only the first `syncfs` after a loss failed, and the others failed only if they had reached the mount before it.
@@ -292,6 +293,7 @@ All were on a busy machine, and each case held when it was run again with less b
 
 | Case | Outcome |
 |---|---|
+| `TestACallFromBeforeAFenceFailsHoweverSoonTheMountRejoins` | **An old `unlink` removed a later frame,** once, at a load of 270, with a change to the census that was [then taken back](decisions/write-intent.md). Without that change it passed 120 of 120 runs, eight at a time on four busy cores. That does not clear the census's rule that a thread which has run for 5 ms has left its call. |
 | `overload-holds-no-election` | It failed once, with no election and 39 errors, while six other cases shared its three cores. The errors were not examined. |
 | `busy-directory-moves` | It failed once, at 16.5 s against a limit of 12, with 48 mounts on three shared cores. |
 | `unread-replies-are-bounded`, `slow-holder-delays-briefly`, `fenced-credential-changes-nothing`, and four cases of fences and writes | Each gave no verdict once, on a time limit or a broken script. |

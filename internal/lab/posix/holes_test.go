@@ -43,7 +43,11 @@ func holesAreFoundAndPunched(t *testing.T, here, there string) {
 		t.Errorf("data lies at %v, want %v", got, want)
 	}
 	expect(t, "punch", unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 3*block+100, run), nil)
-	expect(t, "zero", unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_ZERO_RANGE, terabyte, terabyte), nil)
+	// A zeroed range is reserved, as on a local disk, so it must fit.
+	expect(t, "zero too much", unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_ZERO_RANGE, 0, 1<<50), unix.ENOSPC)
+	expect(t, "zero", unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_ZERO_RANGE, terabyte, block), nil)
+	expect(t, "zero past the end", unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_ZERO_RANGE, 2*terabyte-block, block), nil)
+	expect(t, "punch a terabyte", unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, terabyte+block, terabyte), nil)
 	other := open(t, there, os.O_RDONLY)
 	if got, want := dataIn(t, other), []int64{block, 2 * block, 4 * block, 5 * block}; !slices.Equal(got, want) {
 		t.Errorf("data lies at %v, want %v", got, want)

@@ -1,0 +1,23 @@
+# Format 2 beside MooseFS
+
+**All three aims are missed.** Every run is given, in order, and ratios are of medians. Neither system gave an error or a wrong answer.
+
+| | Paddock | MooseFS | Ratio | Aim |
+|---|---|---|---|---|
+| Main job, files/s | 2,288 / 2,180 / 1,593 | 1,115 / 2,362 / 2,536 | **0.92** | 3 |
+| its slowest 1%, ms | 92 / 97 / 136 | 332 / 83 / 77 | | |
+| Job start, tasks/s | 390 / 403 / 315 | 175 / 327 / 275 | **1.4** | 4 |
+| its slowest 1%, ms | 1,824 / 1,788 / 1,935 | 1,156 / 513 / 545 | | |
+| Small trees, trees/s | 177 / 202 / 182 | 421 / 741 / 810 | **0.25** | 2 |
+| its slowest 1%, ms | 2,933 / 2,223 / 1,652 | 810 / 313 / 283 | | |
+| Processor time that the host withheld, s | 45 / 31 / 98 | 256 / 18 / 4 | | |
+
+Paddock (`236571b`) and Debian's MooseFS took turns on one virtual machine that ran nothing else: 32 cores of an AMD EPYC, with Linux 6.18.
+Each had 32 mounts with 4 writers each, for 10 s a load. A turn was this, with either name, and drew its own seed:
+
+    sudo SYSTEMS=Paddock LOADS="render jobstart trees" ROUNDS=1 compare/run
+
+The host had other tenants, and was busiest during MooseFS's first turn and Paddock's last, so read the ratios as rough.
+Before Linux 7.3 a mount in a PID namespace of its own [lends no directory to the kernel](../../docs/caching.md#in-the-kernel), and is no faster than the last release: about 1,300 files a second on the main job.
+
+The other loads, CephFS and JuiceFS have not been compared on this release. [main-job.md](../decisions/main-job.md) has the steps that led here.
