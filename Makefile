@@ -29,7 +29,7 @@ test: tools fuse
 # Those, and the longer checks.
 check: tools emulator fuse
 	@$(call prepare,build bin/sim.test bin/linux-6.1.deb)
-	@.ci/lanes "$(REAL_CHECKS) $(REAL_TESTS) $(QUICK_CASES)" "$(HEAVIEST:%=race/%) $(VIRTUAL_CHECKS) $(VIRTUAL_TESTS)"
+	@.ci/lanes "$(REAL_CHECKS) $(REAL_TESTS) $(QUICK_CASES)" "$(VIRTUAL_CHECKS)"
 	@$(call tortures,torture $(TORTURE_TESTS))
 
 sim: $(SIMULATIONS)

@@ -61,7 +61,8 @@ VIRTUAL_TESTS = $(addprefix race/,$(HEAVIEST) $(filter-out $(HEAVIEST) $(CLUSTER
 	$(addprefix plain/,$(call packages_with,bubble.Main))
 SIMULATIONS = $(addprefix sim/,features fixed fresh replicas backups rebuilds healing fences holds rollbacks)
 FUZZERS = $(addprefix fuzz/,$(call functions,Fuzz\w*,$(PACKAGES)))
-VIRTUAL_CHECKS = fuzz/internal/block/FuzzJournal $(SIMULATIONS) $(FUZZERS) model
+VIRTUAL_CHECKS = $(HEAVIEST:%=race/%) fuzz/internal/block/FuzzJournal sim/features sim/fixed sim/fresh plain/internal/lab/sim race/internal/meta/arena \
+	$(FUZZERS) $(SIMULATIONS) model $(VIRTUAL_TESTS)
 
 # Some tests read files and run programs whose changes Go's cache of results cannot see; hence -count.
 race/%:
@@ -89,6 +90,7 @@ sim/%: $(call unless_built,bin/sim.test)
 FUZZ_RUNS ?= 400000
 FUZZ_RUNS_OF = FuzzAClientOutlastsGarbage=1500000 FuzzAServerOutlastsGarbage=900000 FuzzEveryDecoder=80000 FuzzParse=50000 \
 	FuzzJournal=200000 FuzzAMountCannotStopTheServers=1500
+fuzz/internal/block/FuzzJournal: export GOMAXPROCS = 8
 fuzz/%:
 	@rm -rf out/$@
 	$(STEP) go test ./$(*D) -run '^$$' -fuzz '^$(*F)$$' -fuzzminimizetime 2s -test.fuzzcachedir $(CURDIR)/out/$@ \

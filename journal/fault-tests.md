@@ -298,3 +298,12 @@ All were on a busy machine, and each case held when it was run again with less b
 | `busy-directory-moves` | It failed once, at 16.5 s against a limit of 12, with 48 mounts on three shared cores. |
 | `unread-replies-are-bounded`, `slow-holder-delays-briefly`, `fenced-credential-changes-nothing`, and four cases of fences and writes | Each gave no verdict once, on a time limit or a broken script. |
 | `refused-write-leaks-through-no-map`, on an emulated 6.1 | It gave no verdict in one run of five. No log was kept. |
+
+Every case that needs no other kernel also ran once on a build from before the last fixes, sixteen at a time on twelve cores, beside the checks. Apart from the listed failures and four that were mended since, these did not hold.
+Each held when it was run once more on `e046175`, with more cores, so the cause of none is known.
+
+| Case | Outcome |
+|---|---|
+| `many-maps-outlast-a-short-outage` | All 40 programs had failed or were still syncing after 40 s. The case does not say which. |
+| `thinned-archive-heals` | The emptied server held all its bytes, but was still catching up after 60 s. |
+| `fresh-checkout-is-clean`, `many-open-files-fence-nobody`, `nfs-lock-is-not-reclaimed-after-another-holder` | No verdict. |

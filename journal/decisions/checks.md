@@ -33,6 +33,13 @@ The fuzzers had a limit of 2 minutes that ended them with success. With four cor
 
 An emulated Linux 6.1 costs about a minute of one core for each case. Five run.
 
-## What is left
+## The first two runs
 
-The work on virtual time sets the length. `FuzzJournal` slows to 300 runs a second as its corpus grows, and starts first for that reason.
+Both shared the machine with other work, and neither reached the tortures, since each found a failure first.
+
+| Run | Real clusters, s | Both lanes, s | What set the length |
+|---|---|---|---|
+| `ad1ee7f`, at a load of 200 | 354 | 1,312 | The processors |
+| `e046175`, beside 16 cases | 382 | about 1,050 | The simulation's scenarios with the race detector took 837 s in four processes, close to their limit of 15 minutes. `FuzzJournal` took 753 s with four workers. |
+
+So those two now get eight each, and a test of `meta/arena` that keeps one thread busy for minutes starts early. The work on virtual time, about 14,000 s of CPU, still sets the length.

@@ -52,7 +52,7 @@ func runApart() error {
 		return fmt.Errorf("listing the tests: %w", err)
 	}
 	var running errgroup.Group
-	running.SetLimit(max(2, runtime.NumCPU()/4)) // other packages are being tested meanwhile
+	running.SetLimit(max(2, runtime.NumCPU()/2)) // other packages are being tested meanwhile
 	for name := range strings.FieldsSeq(string(names)) {
 		running.Go(func() error {
 			args := slices.Concat(os.Args[1:], []string{"-test.run=^" + name + "$", "-test.testlogfile="})
