@@ -282,6 +282,7 @@ It found the changes to the write intent's and the trash's tests as strict as be
 |---|---|
 | `finished-file-is-moved`, `synced-file-is-moved-after-a-chmod` | **Looser:** they no longer end a file's writing by `syncfs`, since a task's `syncfs` for a checkpoint vouched for its half frame. `open-copy-keeps-a-file-unfinished` demands that refusal. A second reading agreed that the rule forces it. |
 | `TestTwoMountsActAsOneFilesystem`, "holes are found and punched" | It zeroed a range of 1 TiB, which reservations now refuse, and so failed in the checks. It demands that refusal, and that the file is unchanged by it. Small ranges are zeroed and a terabyte is punched, with the same assertions after them. The author of reservations did not make this change, and nobody else has read it. |
+| `TestSimulationMissesEachSafeguard` | It gave up after eight failed schedules. With the epoch check taken out, fsck's new rule about write intents complained first in seven of those, so the judge's complaint was not seen, and the checks failed at `18559ce`. It demands the same complaints from the same 2,000 seeds, but now goes on until it has one. That came within about 125 seeds in three runs of three. **Looser** in how long it may look, and nobody else has read the change. |
 | `death-of-a-read-only-mapper-fails-no-fsync` | Unchanged, but out of `cases/quick`. It gave its false `EIO` once in the checks, at a load of 200 on 32 cores. The mount gives its search of `/proc` 2 s, and then takes a map for writable. That is the likely cause, and was not traced. So the case watches the clock, and the known issues say so. |
 
 `every-syncfs-hears-of-a-failure` failed in the same run: 4 of 6 calls succeeded. That was a bug. From Linux 6.18 only the first `syncfs` after a loss failed, and the others failed only if they had reached the mount before it.

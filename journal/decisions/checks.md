@@ -43,3 +43,5 @@ Both shared the machine with other work, and neither reached the tortures, since
 | `e046175`, beside 16 cases | 382 | about 1,050 | The simulation's scenarios with the race detector took 837 s in four processes, close to their limit of 15 minutes. `FuzzJournal` took 753 s with four workers. |
 
 So those two now get eight each, and a test of `meta/arena` that keeps one thread busy for minutes starts early. The work on virtual time, about 14,000 s of CPU, still sets the length.
+
+On a quiet machine `18559ce` then took 742 s to the end of both lanes, with 327 s for the real clusters. The tortures, run apart, took 96 s.

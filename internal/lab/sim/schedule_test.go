@@ -26,6 +26,7 @@ var (
 	repeat    = flag.Uint64("sim.repeat", 1, "how often to run each, since goroutines never run in the same order")
 	jobs      = flag.Int("sim.jobs", runtime.GOMAXPROCS(0), "how many to run at once")
 	giveUp    = flag.Int64("sim.failures", 10, "stop after this many have failed")
+	sought    = flag.String("sim.seek", "", "count towards sim.failures only those whose first complaint matches this")
 	evidence  = flag.String("sim.out", filepath.Join(os.TempDir(), "paddock-sim"), "where a failure leaves its log, history and pictures")
 	mix       = flag.String("sim.mix", string(Anything), "which faults to draw: anything, rebuilds, healing, replicas, fences, holds, rollbacks, backups or features")
 	debug     = flag.Bool("sim.debug", false, "log at the debug level")
@@ -46,7 +47,8 @@ func TestSeededSchedulesKeepEveryPromise(t *testing.T) {
 		first = rand.Uint64N(1 << 50)
 	}
 	group, ctx := errgroup.WithContext(t.Context())
-	var passed, failed, cpu atomic.Int64
+	var passed, failed, found, cpu atomic.Int64
+	isSought := regexp.MustCompile(*sought).MatchString
 	group.SetLimit(*jobs)
 	for i, tries := uint64(0), *repeat; i < tries*(*count) && ctx.Err() == nil; i++ {
 		group.Go(func() error {
@@ -54,7 +56,8 @@ func TestSeededSchedulesKeepEveryPromise(t *testing.T) {
 			switch cpu.Add(int64(took)); {
 			case ctx.Err() != nil: // enough have failed
 			case err != nil:
-				if t.Error(err); failed.Add(1) == *giveUp {
+				failed.Add(1)
+				if t.Error(err); isSought(err.Error()) && found.Add(1) == *giveUp {
 					return err
 				}
 			case passed.Add(1)%1000 == 0:

@@ -86,7 +86,7 @@ func TestSimulationMissesEachSafeguard(t *testing.T) {
 				sim = buildWith(t, patch{safeguard.patch.file, safeguard.patch.old, safeguard.unmasked})
 			}
 			expectFailure(t, safeguard.complaint, sim, "-test.run=Seeded", "-sim.count=2000", "-sim.jobs=4",
-				"-sim.failures=8", "-sim.out="+t.TempDir())
+				"-sim.seek="+safeguard.complaint, "-sim.failures=1", "-sim.out="+t.TempDir())
 		})
 	}
 }
