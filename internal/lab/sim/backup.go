@@ -148,7 +148,11 @@ func (s *schedule) stormWithBackup(random *rand.Rand) (restore func()) {
 		},
 		x.waitAWhile, func() { reclaim.Repack(s.ctx, s.router) }, x.waitAWhile)
 	return func() {
-		s.RestoreBackup(putBack)
+		s.startOn(putBack)
+		_, err := s.restore(false)
+		s.Must(err)
+		x.undoRestoredRemovals()
+		s.AwaitHealth()
 		s.CheckOffline()
 		s.remountAll()
 		for name, want := range old {

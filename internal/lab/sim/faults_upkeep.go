@@ -9,8 +9,10 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/check"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
@@ -49,12 +51,27 @@ func (x *strike) removeMetaServer() {
 func (x *strike) removeBlockServer() {
 	b := x.anyBlock()
 	x.inflict("remove", []string{b.Name}, func() func() {
+		x.removals.Store(b.Name, true)
 		x.setState(b.Name, schema.Removing)
-		return func() {
-			x.setState(b.Name, schema.Active)
-			b.Kill()()
-		}
+		return func() { x.undoRemoval(b) }
 	})
+}
+
+func (x *strike) undoRemoval(b *BlockServer) {
+	x.setState(b.Name, schema.Active)
+	b.Kill()()
+}
+
+// undoRestoredRemovals is for a backup that was taken during a removal. The restore brings back that order, and not its end.
+func (x *strike) undoRestoredRemovals() {
+	status, err := control(x.Cluster, arena.GetStatus, &wire.Empty{})
+	x.Must(err)
+	for _, b := range x.Blocks {
+		stays := func(s arena.ServerStatus) bool { return s.Name == b.Name && s.State != schema.Removing.String() }
+		if _, ordered := x.removals.Load(b.Name); ordered && !slices.ContainsFunc(status.Servers, stays) {
+			x.undoRemoval(b)
+		}
+	}
 }
 
 // moveCopies drains a block server, and then thinks better of it.

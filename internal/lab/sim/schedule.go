@@ -32,6 +32,8 @@ const (
 
 // A schedule is one seeded run: a cluster of some shape, the load, and a storm of faults.
 type schedule struct {
+	// removals has the name of each block server whose removal has been ordered.
+	removals sync.Map
 	*Cluster
 	load *history.Load
 	// Disks are lost only as far as the promises allow.
