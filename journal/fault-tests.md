@@ -311,3 +311,9 @@ Each held when it was run once more on `e046175`, with more cores, so the cause 
 | `many-maps-outlast-a-short-outage` | All 40 programs had failed or were still syncing after 40 s. The case does not say which. |
 | `thinned-archive-heals` | The emptied server held all its bytes, but was still catching up after 60 s. |
 | `fresh-checkout-is-clean`, `many-open-files-fence-nobody`, `nfs-lock-is-not-reclaimed-after-another-holder` | No verdict. |
+
+## A clean stop that ran out of time
+
+Seed 29 of the simulation failed in the checks at `ba13d29`, and in 10 of 67 repeats. A mount that stopped 2 s after a power cut of all servers gave "no answer", and its epoch was never revoked.
+`Client.Close` gave one timeout to its waits for releases and reports, which may fail without harm, and to leaving. We take those waits to have met the recalls that follow an election, but did not trace that.
+Once all is published, leaving now has a timeout of its own, and 128 of 128 repeats pass with the test unchanged. So a stop during an outage can take twice the patience.
