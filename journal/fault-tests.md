@@ -291,6 +291,22 @@ It found the changes to the write intent's and the trash's tests as strict as be
 `every-syncfs-hears-of-a-failure` failed in the same run: 4 of 6 calls succeeded. That was a bug. From Linux 6.18 only the first `syncfs` after a loss failed, and the others failed only if they had reached the mount before it.
 `syncfs-hears-of-a-loss-that-another-heard` shows it with no race, at `0d7faa3` too. Every kernel now has the failure stored in the superblock, as older ones already did.
 
+### The third reading
+
+This covers the changes that only their author had read.
+
+| Change | Finding |
+|---|---|
+| `TestSimulationMissesEachSafeguard` | As strict in what it demands: the same complaint, as a schedule's first, from the same 2,000 seeds. The limit of eight failures only said how that complaint ranks among other true ones, which no promise depends on. The pattern is not passed to the schedules, and not printed, so it cannot match itself. Left as it is. |
+| The mix `backups` | **It was looser.** It excused a missing block server whose removal had been ordered at any time, even if that was called off before the backup began. So a restore that brought back a withdrawn order would have passed. It now excuses only an order that was called off after the backup began. |
+| "holes are found and punched" | As strict. The refused range covers all of the file's data, and the later checks of its holes and size would show any change. The zeroed range still covers a written byte, and still extends the file. |
+| `upgrade-keeps-a-restore-honest` | **It was looser than it said.** The second restore's exit status was no longer checked, and the third's files never were. Both are now. That the second gives 1 is forced, since format 5 stored a whole tree and a damaged one alike. |
+| The timeout in `Client.Close` | No test changed, and the simulation still demands a clean stop. The second timeout applies only once all is published, so it hides no loss. Its cause is still not traced. |
+
+`samba-exclusive-open-excludes-across-gateways` now takes a refusal of the second gateway's connection for a refusal of the open, since [the documented configuration](../examples/gateways/smb.conf) lets one gateway serve.
+It also demands that the second serves once the first has been retired, and that the first then does not. Samba keeps exclusive opens in its own database, and passes them to a filesystem only through a module for that one
+(`kernel share modes` in `smb.conf(5)`), so Paddock is never told. A lock in place of the link was rejected: a fence would free it while the first gateway's clients still had their opens.
+
 ## Failures of format 6 that are not explained
 
 All were on a busy machine, and each case held when it was run again with less beside it. Load is the likely cause, and was not proved.

@@ -51,9 +51,11 @@ func (x *strike) removeMetaServer() {
 func (x *strike) removeBlockServer() {
 	b := x.anyBlock()
 	x.inflict("remove", []string{b.Name}, func() func() {
-		x.removals.Store(b.Name, true)
 		x.setState(b.Name, schema.Removing)
-		return func() { x.undoRemoval(b) }
+		return func() {
+			x.undoRemoval(b)
+			x.removals.Store(b.Name, time.Now())
+		}
 	})
 }
 
@@ -68,7 +70,7 @@ func (x *strike) undoRestoredRemovals() {
 	x.Must(err)
 	for _, b := range x.Blocks {
 		stays := func(s arena.ServerStatus) bool { return s.Name == b.Name && s.State != schema.Removing.String() }
-		if _, ordered := x.removals.Load(b.Name); ordered && !slices.ContainsFunc(status.Servers, stays) {
+		if ended, ordered := x.removals.Load(b.Name); ordered && !ended.(time.Time).Before(x.backedUpAt) && !slices.ContainsFunc(status.Servers, stays) {
 			x.undoRemoval(b)
 		}
 	}

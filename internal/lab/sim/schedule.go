@@ -32,7 +32,7 @@ const (
 
 // A schedule is one seeded run: a cluster of some shape, the load, and a storm of faults.
 type schedule struct {
-	// removals has the name of each block server whose removal has been ordered.
+	// removals has, by the name of a block server, when its latest removal was called off.
 	removals sync.Map
 	*Cluster
 	load *history.Load
