@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,6 +51,8 @@ func newRenderCommand() *cobra.Command {
 	l.addOutputFlags(command)
 	command.Flags().DurationVar(&l.Keep, "keep", 5*time.Second, "the age at which output is deleted; warm up for as long")
 	command.Flags().Var((*byteCount)(&l.TextureBytes), "textures", "the `SIZE` of all the textures (default 1GiB, or less if the run is short or has little room)")
+	command.Flags().StringVar(&l.Listen, "listen", "", "check the files of the copy that calls this `HOST:PORT`; it has no authentication")
+	command.Flags().StringVar(&l.Checker, "checker", "", "have the copy that listens at this `HOST:PORT` do half of the reading back")
 	return command
 }
 
@@ -80,6 +83,7 @@ func newTreesCommand() *cobra.Command {
 	command := l.command("trees", "Publish small trees by a rename and a swap of symbolic links", bench.Trees)
 	l.addRateFlag(command)
 	l.addWarmupFlag(command, time.Second)
+	l.addCrewFlags(command)
 	command.Flags().IntVar(&l.CheckEvery, "check-every", l.CheckEvery, "read one tree in `N` back at once through another mount")
 	return command
 }
@@ -113,6 +117,7 @@ type load struct {
 	output
 	mounts, victims []string
 	start           string
+	user, access    string
 	// clients, if set, replace the mounts. They join the filesystem that target names.
 	clients int
 	target  target
@@ -145,9 +150,15 @@ func (l *load) addWarmupFlag(command *cobra.Command, warmup time.Duration) {
 	command.Flags().DurationVar(&l.Warmup, "warmup", warmup, "how long to run before measuring")
 }
 
+func (l *load) addCrewFlags(command *cobra.Command) {
+	command.Flags().StringVar(&l.user, "user", "", "make the measured calls as this `UID:GID`, on a tree that root makes")
+	command.Flags().StringVar(&l.access, "access", string(bench.Group), "`HOW` the tree lets --user in: public (mode 2775), group (2770) or acl (a default ACL)")
+}
+
 func (l *load) addPaceFlags(command *cobra.Command, warmup time.Duration) {
 	l.addRateFlag(command)
 	l.addWarmupFlag(command, warmup)
+	l.addCrewFlags(command)
 	flags := command.Flags()
 	flags.DurationVar(&l.FaultEvery, "fault-every", 0, "so often, pause a mount's process for up to 30s, or kill it and start it again")
 	flags.StringSliceVar(&l.victims, "victims", nil, "the mount `POINTS` that will be killed or paused, to report apart (default one for each fault, up to a quarter)")
@@ -220,6 +231,16 @@ func (l *load) resolve() (err error) {
 		l.Start = time.Unix(seconds, 0)
 	} else if l.Start, err = time.Parse(time.RFC3339, l.start); err != nil && l.start != "" {
 		return usagef("--start must be Unix seconds or like 2030-01-02T15:04:05Z")
+	}
+	if l.user != "" {
+		l.Crew = &bench.Crew{Access: bench.Access(l.access)}
+		if _, err := fmt.Sscanf(l.user+"\n", "%d:%d\n", &l.Crew.UID, &l.Crew.GID); err != nil || l.Crew.UID < 0 || l.Crew.GID < 0 {
+			return usagef("--user must be two numbers, as in 1000:1000")
+		}
+		if l.clients > 0 {
+			return usagef("--user needs --mounts")
+		}
+		syscall.Umask(l.Crew.Umask())
 	}
 	for _, victim := range l.victims {
 		i := slices.Index(l.mounts, victim)

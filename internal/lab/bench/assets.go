@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"syscall"
+	"time"
 )
 
 // The directories and files of one version of an asset, relative to its top.
@@ -74,7 +75,7 @@ func newAsset(p *publisher, links linker) *asset {
 }
 
 // work reports no bytes, so that the wait of every tree counts, whatever its size.
-func (a *asset) work() (int64, error) {
+func (a *asset) work(time.Time) (int64, error) {
 	m, top := a.Mounts[a.mount], fmt.Sprintf("%s/%sv%d", path.Dir(a.link), a.stem, a.count)
 	a.count++
 	files, err := a.build(m, draftOf(top))

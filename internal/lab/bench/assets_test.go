@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path"
 	"testing"
+	"time"
 )
 
 func TestAStaleLinkIsCaught(t *testing.T) {
@@ -12,7 +13,7 @@ func TestAStaleLinkIsCaught(t *testing.T) {
 	a := newAsset(r.publisher, m)
 	for range keptVersions + 1 {
 		a.tidy()
-		_, err := a.work()
+		_, err := a.work(time.Now())
 		wantRight(t, errors.Join(err, a.book.close().Err()))
 	}
 	previous := a.versions[len(a.versions)-2]

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/rpc"
 	"slices"
 	"time"
 
@@ -52,6 +53,13 @@ type Config struct {
 	Copy, Copies int
 	Start        time.Time
 
+	// Listen and Checker join the copies of Render in a ring. The copy at Checker checks half
+	// of the files that this one has read back, and this one does that for whichever calls Listen.
+	Listen, Checker string
+
+	// Crew, if set, is whom the measured calls run as. The process must run under its Umask.
+	Crew *Crew
+
 	// Progress gets a line a second.
 	Progress io.Writer
 }
@@ -74,8 +82,10 @@ func (c *Config) validate() error {
 		return errors.New("at least one mount must not be a victim")
 	case c.FaultEvery > 0 && len(c.Victims) == 0:
 		return errors.New("--fault-every needs two mounts or more")
+	case (c.Listen == "") != (c.Checker == ""):
+		return errors.New("--listen and --checker go together")
 	}
-	return nil
+	return c.Crew.validate()
 }
 
 // A run is what the threads of one load share.
@@ -86,6 +96,10 @@ type run struct {
 	key       cipher.Block
 	survivors []int
 	book      *book
+	// peer is the copy at Checker, or nil.
+	peer *rpc.Client
+	// part, if set, returns once no other copy has more for this one to check.
+	part func()
 }
 
 func newRun(load, unit string, c Config) (*run, error) {
@@ -117,6 +131,7 @@ type worker struct {
 	mount  int
 	random *rand.Rand
 	buffer []byte
+	watch  stopwatch
 }
 
 func (r *run) newWorker(mount, number int) *worker {

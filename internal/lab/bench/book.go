@@ -18,13 +18,15 @@ type book struct {
 	duration time.Duration
 	// start is when the warm-up ends. It is set before any thread runs.
 	start time.Time
+	// opened is closed once it is.
+	opened chan struct{}
 
 	mu     sync.Mutex
 	result Result
 }
 
 func newBook(load, unit string, c Config) *book {
-	b := &book{duration: c.Duration}
+	b := &book{duration: c.Duration, opened: make(chan struct{})}
 	b.result = Result{Load: load, Seed: c.Seed, Start: c.Start, Copies: c.Copies, Merged: []int{c.Copy},
 		Threads: len(c.Mounts) * c.Writers, Offered: c.Rate, Tally: Tally{Unit: unit, Seconds: c.Duration.Seconds()}}
 	if len(c.Victims) > 0 {
@@ -37,6 +39,7 @@ func newBook(load, unit string, c Config) *book {
 }
 
 func (b *book) open(start time.Time) {
+	defer close(b.opened)
 	b.start = start
 	if b.result.Start.IsZero() {
 		b.result.Start = start
@@ -121,6 +124,23 @@ func (b *book) unit(mount int, due, began time.Time, bytes int64, err error) {
 	} else {
 		second.Done++
 		second.Bytes += bytes
+	}
+}
+
+// split enters where the wait of a survivor's small file went.
+func (b *book) split(mount int, watch *stopwatch) {
+	var waited time.Duration
+	for _, took := range watch.laps {
+		waited += took
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.result.Mounts[mount].Victim || watch.last.Before(b.start) {
+		return
+	}
+	b.result.Split.observe(watch)
+	if waited > lateAfter {
+		b.result.LateSplit.observe(watch)
 	}
 }
 

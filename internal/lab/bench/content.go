@@ -84,10 +84,14 @@ func (w *worker) room(n int64) []byte {
 // write opens path with the extra flags, fills it and closes it.
 func (w *worker) write(m Mount, path string, flags int, c content) error {
 	file, err := m.Open(path, syscall.O_WRONLY|syscall.O_CREAT|flags)
+	w.watch.lap(creating)
 	if err != nil {
 		return blame("create", path, err)
 	}
-	return errors.Join(blame("write", path, w.writeTo(file, c)), blame("close", path, file.Close()))
+	err = blame("write", path, w.writeTo(file, c))
+	w.watch.lap(writing)
+	defer w.watch.lap(closing)
+	return errors.Join(err, blame("close", path, file.Close()))
 }
 
 func (w *worker) writeTo(file File, c content) (err error) {

@@ -25,6 +25,7 @@ func (r *run) strike(ctx context.Context) {
 	if r.FaultEvery == 0 {
 		return
 	}
+	r.Crew.exempt()
 	for round := 0; ; round++ {
 		if !wait.Until(ctx, r.book.start.Add(r.FaultEvery/2+time.Duration(round)*r.FaultEvery)) {
 			return

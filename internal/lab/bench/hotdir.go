@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"syscall"
+	"time"
 )
 
 // HotDir creates small files under new names in one directory, from every mount, and deletes nothing
@@ -26,7 +27,7 @@ type creator struct {
 	size int64
 }
 
-func (c creator) work() (int64, error) {
+func (c creator) work(time.Time) (int64, error) {
 	return c.size, c.fill(c.newOutput(c.dirs[c.random.IntN(len(c.dirs))]), c.size, syscall.O_EXCL, false)
 }
 

@@ -45,7 +45,7 @@ type starter struct {
 	popular *rand.Zipf
 }
 
-func (s *starter) work() (int64, error) {
+func (s *starter) work(time.Time) (int64, error) {
 	for _, i := range s.random.Perm(commonInputs + otherInputs) {
 		if i >= commonInputs {
 			i = commonInputs + int(s.popular.Uint64())

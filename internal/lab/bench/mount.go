@@ -97,7 +97,7 @@ func uninterrupted(syscall func() error) error {
 func (m *mountPoint) Name() string { return m.path }
 
 func (m *mountPoint) Mkdir(path string) error {
-	return m.call(func() error { return unix.Mkdirat(m.top, path, 0o755) })
+	return m.call(func() error { return unix.Mkdirat(m.top, path, 0o777) })
 }
 
 func (m *mountPoint) Rmdir(path string) error {
@@ -117,7 +117,7 @@ func (m *mountPoint) Access(path string) error {
 func (m *mountPoint) Open(path string, flags int) (File, error) {
 	var fd int
 	err := m.call(func() (err error) {
-		fd, err = unix.Openat(m.top, path, flags|unix.O_CLOEXEC, 0o644)
+		fd, err = unix.Openat(m.top, path, flags|unix.O_CLOEXEC, 0o666)
 		return err
 	})
 	return descriptor(fd), err

@@ -23,6 +23,9 @@ func (r *run) publish(ctx context.Context, t *tree, newJob func(*publisher) job,
 	if err := r.drive(ctx, threads, false, beside...); err != nil {
 		return nil, err
 	}
+	if r.part != nil {
+		r.part()
+	}
 	var left []*output
 	var leftDirs []*directory
 	for i, p := range publishers {
@@ -57,14 +60,18 @@ type output struct {
 	path string
 	content
 	made time.Time
-	// witness is the mount that checks every version of the file, and then its absence, or noWitness.
+	// witness is the mount that checks every version of the file, and then its absence, or else noWitness or peerWitness.
 	// It is always the same mount, because only one that has seen the old can be stale.
 	witness int
 	// doubtful says that a call failed, so the file and its draft may or may not exist.
 	doubtful bool
 }
 
-const noWitness = -1
+const (
+	noWitness = -1
+	// peerWitness stands for a mount of the copy at Checker.
+	peerWitness = -2
+)
 
 func (o *output) draft() string { return draftOf(o.path) }
 
@@ -116,6 +123,9 @@ func (p *publisher) newOutput(dir string) *output {
 	o.path = fmt.Sprintf("%s/%s%04d.%s", dir, p.stem, p.count, extension(p.random))
 	if p.random.IntN(p.CheckEvery) == 0 {
 		o.witness = p.witness()
+		if p.peer != nil && p.random.IntN(2) == 0 {
+			o.witness = peerWitness
+		}
 	}
 	p.standing = append(p.standing, o)
 	return o
@@ -129,6 +139,7 @@ func (p *publisher) fill(o *output, size int64, flags int, renamed bool) (err er
 		err = p.write(m, o.path, flags, o.content)
 	} else if err = p.write(m, o.draft(), syscall.O_EXCL, o.content); err == nil {
 		err = blame("rename", o.draft(), m.Rename(o.draft(), o.path))
+		p.watch.lap(renaming)
 	}
 	if o.doubtful = err != nil; o.doubtful {
 		return err
@@ -145,8 +156,13 @@ func (p *publisher) fill(o *output, size int64, flags int, renamed bool) (err er
 }
 
 func (p *publisher) checkLatest() {
-	if o := p.latest; o != nil {
-		p.latest = nil
+	o := p.latest
+	p.latest = nil
+	switch {
+	case o == nil:
+	case o.witness == peerWitness:
+		p.claim(Claim{Path: o.path, Serial: o.serial, Size: o.size})
+	default:
 		p.book.check(o.witness, func() error { return p.read(p.Mounts[o.witness], o.path, o.content) })
 	}
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -29,6 +30,12 @@ func Render(ctx context.Context, c Config) (*Result, error) {
 		return nil, err
 	}
 	s := &scene{inputs: t.inputs, grows: true}
+	part, err := r.meetPeers(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	r.part = sync.OnceFunc(part)
+	defer r.part()
 	threads := len(r.Mounts) * r.Writers
 	replacer := r.newWorker(r.survivors[0], threads)
 	beside := []func(context.Context){func(ctx context.Context) { s.keepReplacing(ctx, replacer, inputReplaceInterval) }}
@@ -57,13 +64,24 @@ func newRenderer(p *publisher, s *scene, t *textures) *renderer {
 		busyDir:     popularity(p.random, len(p.dirs)-1)}
 }
 
-func (r *renderer) work() (int64, error) {
+func (r *renderer) work(due time.Time) (int64, error) {
+	r.watch = stopwatch{last: due}
+	r.watch.lap(queueing)
+	size, err := r.render()
+	if size <= smallBytes && err == nil {
+		r.book.split(r.mount, &r.watch)
+	}
+	return size, err
+}
+
+func (r *renderer) render() (int64, error) {
 	size := outputSize(r.random)
 	for range inputCallsPerFile {
 		if err := r.consult(); err != nil {
 			return size, err
 		}
 	}
+	r.watch.lap(consulting)
 	renamed := r.random.IntN(100) < renamePercent
 	if len(r.standing) > 0 && r.random.IntN(100) < replacePercent {
 		if old := r.standing[r.random.IntN(len(r.standing))]; !old.doubtful {
@@ -74,6 +92,7 @@ func (r *renderer) work() (int64, error) {
 	if err != nil {
 		return size, err
 	}
+	r.watch.lap(checkingDir)
 	o := r.newOutput(dir.path)
 	dir.lastUsed = o.made
 	return size, r.fill(o, size, syscall.O_EXCL, renamed)
@@ -112,6 +131,8 @@ func (r *renderer) tidy() {
 		r.standing = r.standing[1:]
 		if o.doubtful {
 			r.doubt(o)
+		} else if o.witness == peerWitness {
+			r.claim(Claim{Path: o.path, Gone: true})
 		} else if o.witness != noWitness {
 			r.book.aside(o.witness, func() error { return absent(r.Mounts[o.witness], o.path) })
 		}

@@ -27,6 +27,9 @@ type Result struct {
 	// Tally leaves the victims out.
 	Tally
 	Victims *Tally `json:"victims,omitempty"`
+	// Split divides the waits of Render's small files, and LateSplit those of them that were over 50 ms.
+	Split     Split `json:"split,omitzero"`
+	LateSplit Split `json:"late_split,omitzero"`
 	// Parts are the phases of a load, and work that runs beside it. Their errors are also in Tally.
 	Parts    []*Tally   `json:"parts,omitempty"`
 	Mounts   []MountRow `json:"mounts"`
@@ -56,6 +59,8 @@ type Tally struct {
 	Errors       int64    `json:"errors"`
 	Wrong        int64    `json:"wrong_answers"`
 	Complaints   []string `json:"complaints,omitempty"`
+	// CheckedForOthers counts those of the checked files that another copy had written.
+	CheckedForOthers int64 `json:"checked_for_others,omitempty"`
 	// NoRoom counts those of the errors that were ENOSPC.
 	NoRoom int64 `json:"no_room,omitempty"`
 }
@@ -135,6 +140,8 @@ func (r *Result) add(other *Result) {
 	r.TextureBytes += other.TextureBytes
 	r.Mounts = append(r.Mounts, other.Mounts...)
 	r.Tally.add(&other.Tally)
+	r.Split.add(other.Split)
+	r.LateSplit.add(other.LateSplit)
 	if other.Victims != nil {
 		r.Victims = cmp.Or(r.Victims, &Tally{})
 		r.Victims.add(other.Victims)
@@ -164,6 +171,7 @@ func (t *Tally) add(other *Tally) {
 	t.Unfinished += other.Unfinished
 	t.Deleted += other.Deleted
 	t.Checked += other.Checked
+	t.CheckedForOthers += other.CheckedForOthers
 	t.Errors += other.Errors
 	t.NoRoom += other.NoRoom
 	t.Wrong += other.Wrong
@@ -203,6 +211,8 @@ func (r *Result) Print(w io.Writer) {
 	if r.Done > 0 || len(r.Parts) == 0 {
 		r.printRate(w)
 	}
+	r.Split.print(w, "all")
+	r.LateSplit.print(w, "late")
 	for _, part := range r.Parts {
 		part.printRate(w)
 	}

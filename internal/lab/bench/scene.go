@@ -81,6 +81,9 @@ func (s *scene) publish(w *worker, i int, version uint64) {
 		s.confirmed[i].Store(version)
 	}
 	w.book.extra("replace", "inputs", w.mount, began, int64(len(w.buffer)), err)
+	if err == nil && w.peer != nil {
+		w.claim(Claim{Input: i, Version: version})
+	}
 }
 
 func replace(m Mount, name string, data []byte) error {

@@ -21,7 +21,7 @@ const (
 // A job is what one thread does over and over.
 type job interface {
 	// work does one unit, the one whose wait is measured, and says how many bytes it held.
-	work() (bytes int64, err error)
+	work(due time.Time) (bytes int64, err error)
 	// tidy follows each unit. It delays the next, but is no part of this one's wait.
 	tidy()
 }
@@ -58,6 +58,11 @@ func (r *run) drive(ctx context.Context, threads []*thread, together bool, besid
 	if err != nil {
 		return err
 	}
+	leave, err := r.Crew.become()
+	if err != nil {
+		return err
+	}
+	defer leave()
 	r.book.open(start.Add(r.Warmup))
 	end := start.Add(r.Warmup + r.Duration)
 	schedules := r.schedules(start, together)
@@ -116,7 +121,7 @@ func (r *run) loop(ctx context.Context, t *thread, s *schedule, end time.Time) {
 		}
 		t.due.Store(&due)
 		began := time.Now()
-		bytes, err := t.work()
+		bytes, err := t.work(due)
 		if t.due.Swap(nil) == nil {
 			return // charged as unfinished already
 		}

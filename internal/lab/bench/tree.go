@@ -104,8 +104,11 @@ func (r *run) plant(ctx context.Context, t *tree) error {
 		return nil
 	}
 	began := time.Now()
-	for _, level := range t.levels {
+	for depth, level := range t.levels {
 		err := r.share(ctx, len(level), func(_ *worker, m Mount, i int) error { return blame("mkdir", level[i], m.Mkdir(level[i])) })
+		if err == nil && depth == 0 && r.Crew != nil {
+			err = blame("share", r.root, r.Crew.admit(path.Join(r.Mounts[r.survivors[0]].Name(), r.root)))
+		}
 		if err != nil {
 			return err
 		}
