@@ -28,11 +28,7 @@ func (fs *filesystem) statDir(r *request, node uint64) (client.Answer, error) {
 
 // recallName is for client.OnRecall.
 func (fs *filesystem) recallName(dir paddock.Inode, name string) {
-	node := fs.nodes.LatestOf(dir).ID
-	if dir == paddock.Root {
-		node = uint64(dir)
-	}
-	if at := (dentry.Place{Parent: node, Name: name}); lendsDirs() && fs.nodes.At(at).ID != 0 {
+	if at := (dentry.Place{Parent: fs.nodes.NodeOf(dir), Name: name}); lendsDirs() && fs.nodes.At(at).ID != 0 {
 		fs.dirLoans.NoteChild(dir, at, false)
 	}
 }

@@ -18,6 +18,9 @@ import (
 // maxTours bounds the moves that one step follows.
 const maxTours = 4
 
+// stepLooks bounds a step's wait for the new parent's lock. Its caller holds none.
+const stepLooks = 1000
+
 // guides are threads of the mount that look up the new path of a directory which another mount has moved.
 //
 // The kernel moves a node only when its new name is looked up (see moves), and a process that works in it looks up no name of it.
@@ -66,28 +69,26 @@ func (fs *filesystem) isAstray(node uint64, attr *api.Attr) bool {
 	return p == nil || !p.moves(node)
 }
 
-// keepInPlace is for a request for a directory's attributes. It gives ESTALE if the caller may be about to go to the wrong parent.
-func (fs *filesystem) keepInPlace(r *request, node uint64, attr api.Attr) error {
+// keepInPlace is for a request for a directory's attributes.
+//
+// A step along a path may be followed by "..", from the path or from any symbolic link on it. So every step waits until the kernel
+// has the directory in its true parent, or gives ESTALE. So does a request whose purpose /proc does not show.
+func (fs *filesystem) keepInPlace(r *request, node uint64, attr api.Attr) (err error) {
 	if !fs.isAstray(node, &attr) || fs.isOwn(r.thread()) {
 		return nil
 	}
 	stack := fs.threads.Stack(r.thread())
-	if stack.HoldsParent() { // its paths have been followed, and its locks would stop a guide
+	mayClimb := stack.Steps() || len(stack) == 0
+	if !mayClimb && stack.HoldsParent() { // its paths have been followed, and its locks would stop a guide
 		return nil
 	}
-	call, err := fs.callIn(r)
-	if err != nil {
-		return err
+	t := fs.guide(node, attr.Inode)
+	if call, _ := fs.callIn(r); !mayClimb && stack.ChecksPermission() && !call.ChangesDirectory() {
+		return nil // a create or an unlink holds the directory's lock, for which a rename may wait with the one that a move needs
 	}
-	if stack.ChecksPermission() && !stack.Steps() && !call.ChangesDirectory() {
-		fs.guide(node, attr.Inode) // a create or an unlink holds the directory's lock, for which a rename may wait with the one that a move needs
-		return nil
-	}
-	climbs := r.thread().MayClimb(call) || proc.Climbs(fs.trails.Of(r.thread()).Latest.Target)
-	for range maxTours {
-		t := fs.guide(node, attr.Inode)
+	for tours := 1; ; tours++ {
 		var enough <-chan time.Time
-		if !climbs { // it may not need the servers of the new path
+		if !mayClimb || fs.heldLink(node).Dir == attr.Parent { // it can do without the servers of the new path
 			enough = time.After(time.Until(t.began.Add(asidePatience)))
 		}
 		select {
@@ -97,14 +98,22 @@ func (fs *filesystem) keepInPlace(r *request, node uint64, attr api.Attr) error 
 		case <-r.ctx.Done():
 			return paddock.ErrUnavailable
 		}
-		if !climbs || fs.heldLink(node).Dir == attr.Parent {
+		if !mayClimb || fs.heldLink(node).Dir == attr.Parent {
 			return nil
 		}
 		if attr, err = fs.client.GetAttr(r.ctx, attr.Inode); err != nil || attr.Parent == 0 || fs.heldLink(node).Dir == attr.Parent {
 			return err
 		}
+		// The name may have gone to a second node by now. This one can still be in the right parent.
+		if dir, parent := fs.nodes.Get(node), fs.nodes.NodeOf(attr.Parent); parent != 0 && !dir.Roams && !dir.Pinned &&
+			fs.setAside(dir, parent, stepLooks) == nil && fs.heldLink(node).Dir == attr.Parent {
+			return nil
+		}
+		if tours == maxTours {
+			return syscall.ESTALE
+		}
+		t = fs.guide(node, attr.Inode)
 	}
-	return syscall.ESTALE
 }
 
 // isOwn reports whether the thread is one of the mount's that walks a path to set the kernel's tree right.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/mount/dentry"
-	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 const (
@@ -31,6 +30,7 @@ const (
 // So a thread of the mount first sets the node aside: it finds it in the new parent, under a name that no file can have.
 // That thread can try again and again, and the caller's own look-up then cannot fail.
 // If the thread cannot get there, the directory is given a new node. A later look-up brings the old one back if that is open, or the new one cannot be in use.
+// Only one of the two can be open at a time, so that no lock of the one misses a lock of the other.
 type moves struct {
 	// underWay has a *move for each node that is being set aside.
 	underWay sync.Map
@@ -68,7 +68,6 @@ func (fs *filesystem) followMove(r *request, now dentry.Sighting) {
 		return
 	}
 	if there := fs.nodes.At(now.At); there.Inode == now.Inode && fs.isBearer(there) {
-		fs.nodes.Disown(dir)
 		return
 	}
 	// If this fails, the directory gets a new node.
@@ -84,17 +83,10 @@ func (fs *filesystem) followMove(r *request, now dentry.Sighting) {
 	default:
 		err = fs.setAside(dir, now.At.Parent, asideLooks)
 	}
-	fs.nodes.LeaveBehind(dir, err != nil && (renames || fs.isOwn(r.thread())))
-}
-
-// refusesSecondNode is for the open of a directory that is open by another node, whose flock it would not meet.
-// ESTALE has the kernel check the name again, which holds no lock, and so can bring that node back.
-func (fs *filesystem) refusesSecondNode(node uint64, by proc.Thread) bool {
-	if !fs.nodes.IsSecond(node) || fs.retries.underWay(by) {
-		return false
+	if err == nil {
+		fs.nodes.Prefer(dir.ID)
 	}
-	fs.retries.spend(by)
-	return true
+	fs.nodes.LeaveBehind(dir, err != nil && (renames || fs.isOwn(r.thread())))
 }
 
 // setAside returns errLocked if the parent is locked for so many looks, as it would be by the caller's own rename.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/fusedev"
-	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // An openDir takes one request at a time.
@@ -24,11 +23,10 @@ type openDir struct {
 }
 
 func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if fs.refusesSecondNode(in.NodeId, proc.Thread(in.Pid)) {
-		return stale
-	}
-	fs.nodes.CountOpens(in.NodeId, 1)
 	r := fs.begin(cancel, &in.InHeader)
+	if !fs.nodes.Open(in.NodeId) {
+		return r.end(unix.ESTALE) // the kernel checks the name again, which holds no lock, and so can bring back the node that is open
+	}
 	dir, err := fs.client.OpenDir(r.ctx, r.caller, r.inode)
 	if err == nil {
 		open, inode := &openDir{Dir: dir, began: time.Now()}, r.inode
@@ -37,7 +35,7 @@ func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 		dir.Omit = func(name string) bool { return fs.listings.cameAfter(inode, name, open.began) }
 		out.Fh = fs.dirs.add(open)
 	} else {
-		fs.nodes.CountOpens(in.NodeId, -1)
+		fs.nodes.Close(in.NodeId)
 	}
 	return r.end(err)
 }
@@ -86,7 +84,7 @@ func (fs *filesystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.St
 
 func (fs *filesystem) ReleaseDir(in *fuse.ReleaseIn) {
 	if dir := fs.dirs.remove(in.Fh); dir != nil {
-		fs.nodes.CountOpens(in.NodeId, -1)
+		fs.nodes.Close(in.NodeId)
 		dir.mu.Lock()
 		defer dir.mu.Unlock()
 		dir.Close()

@@ -50,7 +50,7 @@ type Nodes struct {
 	lastAt map[Place][]*Alias
 	// latest has the alias that each directory was last found as.
 	latest map[paddock.Inode]*Alias
-	// open has an alias of each directory that is open.
+	// open has the one alias by which each directory is open.
 	open map[paddock.Inode]*Alias
 	// behind has the alias that a look-up could not move, whose caller keeps no hold on the one that it got instead.
 	behind map[paddock.Inode]*Alias
@@ -103,6 +103,8 @@ type Alias struct {
 	expected time.Time
 	// Dead says that the kernel has marked it as removed.
 	Dead bool
+	// unlisted says that no look-up is to be given it again.
+	unlisted bool
 	// Opens counts its open handles, and renames its moves through this mount.
 	Opens, Renames int
 	// Steps counts the times that it has been put in another place, or set aside.
@@ -244,12 +246,23 @@ func (n *Nodes) LatestOf(dir paddock.Inode) Alias {
 	return Alias{}
 }
 
+// NodeOf returns the node that a directory was last found as, or 0.
+func (n *Nodes) NodeOf(dir paddock.Inode) uint64 {
+	if dir == paddock.Root {
+		return uint64(dir)
+	}
+	return n.LatestOf(dir).ID
+}
+
 // ToBring returns the alias, if any, that must be moved for the directory to keep its node at the place. One that is open comes first.
 func (n *Nodes) ToBring(dir paddock.Inode, to Place) Alias {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	latest, there := n.latest[dir], n.placed[to]
-	a := cmp.Or(n.open[dir], n.behind[dir], latest)
+	a := cmp.Or(n.behind[dir], latest)
+	if open := n.open[dir]; open != nil && !open.unlisted {
+		a = open
+	}
 	if a == nil || a == there || a.IsLoose() || a.Roams || a.Pinned || latest != nil && (latest.Roams || latest.Pinned) {
 		return Alias{}
 	}
@@ -274,27 +287,33 @@ func (n *Nodes) WasRenamed(dir Alias) bool {
 	return now.Renames > dir.Renames && !now.Roams && !now.Pinned && now.Place != dir.Place
 }
 
-// IsSecond reports whether the directory is open, but not by this alias.
-func (n *Nodes) IsSecond(node uint64) bool {
-	n.mu.RLock()
-	defer n.mu.RUnlock()
-	a := n.aliases[node]
-	return a != nil && a.Opens == 0 && n.open[a.Inode] != nil
+// Open counts an open of a directory, unless that is open by another alias. The kernel keeps the locks of each alias apart.
+func (n *Nodes) Open(node uint64) (allowed bool) {
+	allowed = true
+	n.Update(node, func(a *Alias) {
+		if allowed = cmp.Or(n.open[a.Inode], a) == a; allowed {
+			n.open[a.Inode], a.Opens = a, a.Opens+1
+		}
+	})
+	return allowed
 }
 
-func (n *Nodes) CountOpens(node uint64, more int) {
+// Close undoes Open.
+func (n *Nodes) Close(node uint64) {
 	n.Update(node, func(a *Alias) {
-		if a.Opens += more; a.Opens == 0 && n.open[a.Inode] == a {
+		if a.Opens--; a.Opens == 0 {
 			delete(n.open, a.Inode)
-		} else if more > 0 && n.open[a.Inode] == nil && !a.Dead {
-			n.open[a.Inode] = a
 		}
 	})
 }
 
-// Disown ends the tries to bring back an open alias.
-func (n *Nodes) Disown(dir Alias) {
-	n.Update(dir.ID, func(a *Alias) { delete(n.open, a.Inode) })
+// Prefer has look-ups find the directory by this alias.
+func (n *Nodes) Prefer(node uint64) {
+	n.Update(node, func(a *Alias) {
+		if !a.unlisted {
+			n.latest[a.Inode] = a
+		}
+	})
 }
 
 // Children returns the directories that the kernel has in one. It looks at every alias.
@@ -399,7 +418,7 @@ func (n *Nodes) SetAside(dir Alias, spot Place) (stayed bool) {
 		if stayed = a.Place == dir.Place && a.Arrived.Equal(dir.Arrived) && !a.Dead; !stayed {
 			return
 		}
-		a.Aside, a.IsAside, a.Landed, n.latest[a.Inode] = spot, true, false, a
+		a.Aside, a.IsAside, a.Landed = spot, true, false
 		a.Steps++
 		if a.Vacated = !a.Roams; a.Vacated && n.placed[a.Place] == a {
 			delete(n.placed, a.Place)
@@ -555,7 +574,9 @@ func (n *Nodes) Forget(node, replies uint64) {
 	if a.held -= replies; a.held > 0 {
 		return
 	}
-	delete(n.aliases, node)
+	if delete(n.aliases, node); n.open[a.Inode] == a { // a release is sent in the background, and may come later
+		delete(n.open, a.Inode)
+	}
 	n.unplace(a)
 	n.Unlist(a)
 }
@@ -574,9 +595,7 @@ func (n *Nodes) Unlist(a *Alias) {
 	if n.latest[a.Inode] == a {
 		delete(n.latest, a.Inode)
 	}
-	if n.open[a.Inode] == a {
-		delete(n.open, a.Inode)
-	}
+	a.unlisted = true
 	if n.behind[a.Inode] == a {
 		delete(n.behind, a.Inode)
 	}
