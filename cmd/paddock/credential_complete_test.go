@@ -183,15 +183,16 @@ func TestOneServersLostDiskOrNoteNeedsNoAuthority(t *testing.T) {
 	}
 }
 
-func TestServersThatCanKeepNoNotesRestartWithoutTheAuthority(t *testing.T) {
+func TestAServerThatCanKeepNoNotesDoesNotStart(t *testing.T) {
 	t.Parallel()
 	f := startFarmApart(t, "1")
 	f.restartAfter(func() {
-		f.remove("data")
-		f.remove("joined")
+		f.move("joined", "kept")
 		must(t, os.Symlink("nowhere/joined", filepath.Join(f.Dir(), "joined")))
+		if said := f.Run("meta", "--name", "meta1"); said.Code == 0 || !strings.Contains(said.Stderr, "for its notes") {
+			t.Errorf("the server gave %+v", said)
+		}
+		f.move("kept", "joined")
 	})
-	f.Must("format")
-	f.restartAfter(func() {})
 	f.wantOpen()
 }

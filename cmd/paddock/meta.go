@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,11 +44,10 @@ func newMetaCommand() *cobra.Command {
 					Partitions: s.config.Partitions, Replicas: s.config.Replicas, ReplicasGrow: s.config.ReplicasGrow, Copies: s.config.Copies, Lease: s.config.Lease.Duration,
 					Network: network, FS: vfs.Default, Dir: filepath.Join(s.data, "store"), MemoryBytes: int64(memory), Seed: rand.Uint64(),
 					Log: s.log, Metrics: s.metrics, Prepare: s.prepare, Grace: grace, RootUID: s.config.RootUID, RootGID: s.config.RootGID,
-					HighWater: store.HighWater(s.config.HighWater(self.Name)), NoteHighWater: s.highWaterKeeper(),
+					HighWater: store.HighWater(s.config.HighWater(self.Name)), NoteHighWater: s.noteHighWater,
 					Peers:       slices.DeleteFunc(peers.read(), func(addr string) bool { return addr == self.Addr }),
 					TooFewHosts: len(byDomain(s.config.Block)) < s.config.Copies, DomainOf: metaDomainIn(s.config),
 				}
-				config.HighWater.Unwritable = !s.keepsNotes
 				config.Opened = func(opened *store.Store) { s.network.Completion = storeRegister{opened} }
 				for _, founder := range s.config.Meta {
 					config.Founders = append(config.Founders, store.Member{Name: founder.Name, Addr: founder.Addr})
@@ -72,15 +70,6 @@ func newMetaCommand() *cobra.Command {
 	return command
 }
 
-// highWaterKeeper only warns of a failure, since the cluster's directory need not be writable.
-func (s *server) highWaterKeeper() func(store.HighWater) {
-	var warning sync.Once
-	return func(note store.HighWater) {
-		if err := s.config.NoteHighWater(s.name, cluster.HighWater(note)); err != nil {
-			warning.Do(func() {
-				s.log.Warn("cannot note how far this server has got, so if every server is put back to an older disk none will know; "+
-					"make this directory, and let the server write to it", "dir", filepath.Dir(s.config.HighWaterPath(s.name)), "err", err)
-			})
-		}
-	}
+func (s *server) noteHighWater(note store.HighWater) error {
+	return s.config.NoteHighWater(s.name, cluster.HighWater(note))
 }

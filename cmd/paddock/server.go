@@ -33,8 +33,6 @@ type server struct {
 	addr, listenAddr, data string
 	// revocationsApart is where a metadata server keeps its second copy of the revocations.
 	revocationsApart string
-	// keepsNotes says that it could write there as it started.
-	keepsNotes bool
 }
 
 func (s *server) addFlags(command *cobra.Command, dataHelp string) {
@@ -75,7 +73,9 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 		return err
 	}
 	defer listener.Close()
-	s.loadRevocations(role)
+	if err := s.loadRevocations(role); err != nil {
+		return err
+	}
 	s.network.Save, s.network.Discover = s.saveRevocations, s.discover
 	// A metadata server must answer its peers and its operator whoever is down, and it can change no file without them.
 	s.network.Wary, s.network.OneWillDo = role == cluster.RoleBlock, s.config.Replicas == 1

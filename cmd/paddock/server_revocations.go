@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -10,13 +12,15 @@ import (
 	"github.com/paddockfs/paddock/internal/net/credential"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
 // Revocations are kept so that they outlast a restart of every server. One server's copy may be missing or damaged,
 // since it soon learns them again from the others. A metadata server has a second copy, which no restore takes back.
 func (s *server) revocationsPath() string { return filepath.Join(s.data, "revocations") }
 
-func (s *server) loadRevocations(role string) {
+// loadRevocations refuses a metadata server that cannot keep notes, since any copy of its disk would pass for the original. On a full disk the store waits for room.
+func (s *server) loadRevocations(role string) error {
 	if role == cluster.RoleMeta {
 		s.revocationsApart = s.config.HeardRevocationsPath(s.name)
 	}
@@ -28,28 +32,25 @@ func (s *server) loadRevocations(role string) {
 			}
 		}
 	}
-	s.keepsNotes = s.saveRevocationsApart(s.network.Revocations())
+	if err := s.saveRevocationsApart(s.network.Revocations()); err != nil && !disk.IsFull(err) {
+		return fmt.Errorf("a metadata server needs the directory %s for its notes; make that, and let the server write to it: %w", filepath.Dir(s.revocationsApart), err)
+	}
+	return nil
 }
 
 func (s *server) saveRevocations(known *credential.Revocations) error {
-	s.saveRevocationsApart(known)
 	if info, err := os.Stat(s.data); err != nil || !info.IsDir() {
-		return err // a raw device has no place for them
+		return errors.Join(s.saveRevocationsApart(known), err) // a raw device has no place for them
 	}
-	return writeRevocations(s.revocationsPath(), known)
+	return errors.Join(s.saveRevocationsApart(known), writeRevocations(s.revocationsPath(), known))
 }
 
-// saveRevocationsApart reports whether it could.
-func (s *server) saveRevocationsApart(known *credential.Revocations) bool {
+func (s *server) saveRevocationsApart(known *credential.Revocations) error {
 	if s.revocationsApart == "" {
-		return false
+		return nil
 	}
 	s.config.MakeNotesDir()
-	err := writeRevocations(s.revocationsApart, known)
-	if err != nil && len(known.List) > 0 {
-		s.log.Warn("could not keep the revocations outside this server's data, so an older copy of that may forget them", "err", err)
-	}
-	return err == nil
+	return writeRevocations(s.revocationsApart, known)
 }
 
 func writeRevocations(path string, known *credential.Revocations) error {

@@ -269,7 +269,7 @@ func (c *console) askMembers(ctx context.Context, s *status) {
 		if view := views[m.Addr]; view != nil {
 			own := ownWord(view, m.Name)
 			server.Up, server.CatchingUp, server.Full, server.NoteHung = true, m.CatchingUp || own.CatchingUp, own.Full, own.NoteHung
-			server.Awaits, server.standingBy, server.Hung = c.namesAt(own.Awaits), own.StandingBy, own.Hung && !own.Full // a full one waits for room
+			server.Awaits, server.standingBy, server.Hung = c.namesAt(own.Awaits), own.StandingBy, own.Hung && !own.Full && !own.NoteHung // a full one waits for room
 		}
 		s.Servers = append(s.Servers, server)
 	}
@@ -380,7 +380,7 @@ func (c *console) diagnose(s *status, leaderErr error) {
 		case server.Hung:
 			report("The disk of %s hangs. Look at its kernel's log, and replace the disk if it has failed.", server.Name)
 		case server.NoteHung:
-			report("The storage of %s's note in joined/ hangs, so it has no part in backups. Mend that storage.", server.Name)
+			report("The storage of %s's note in joined/ hangs or fails, so it confirms nothing. Mend that storage.", server.Name)
 		case server.Full:
 			report("%s is nearly out of disk. Give it more room, or delete files.", server.Name)
 		case len(server.Awaits) > 0:

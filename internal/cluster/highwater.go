@@ -13,8 +13,6 @@ type HighWater struct {
 	Founding, Incarnation, Mark uint64
 	Backup                      uint64
 	Removed, Unbroken           bool
-	// Unwritable is for the server to set, and is not stored.
-	Unwritable bool
 }
 
 // HighWaterPath is outside the server's data, because the note must outlast that disk's being put back, or failing to mount.
@@ -38,7 +36,8 @@ func (c *Config) HighWater(name string) HighWater {
 // NoteHighWater replaces the named server's note, and syncs it.
 func (c *Config) NoteHighWater(name string, note HighWater) error {
 	path := c.HighWaterPath(name)
-	text := fmt.Appendf(nil, "%s\n%d %d %d\n%d %t %t\n", c.Filesystem, note.Founding, note.Incarnation, note.Mark, note.Backup, note.Removed, note.Unbroken)
+	// Every note is as long as the last, so it needs no room.
+	text := fmt.Appendf(nil, "%s\n%20d %20d %20d\n%20d %5t %5t\n", c.Filesystem, note.Founding, note.Incarnation, note.Mark, note.Backup, note.Removed, note.Unbroken)
 	if overwrite(path, text) {
 		return nil
 	}

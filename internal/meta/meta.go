@@ -58,7 +58,7 @@ type Config struct {
 	Peers []string
 	// HighWater and NoteHighWater show a disk to be old when no witness can. See store.Config.
 	HighWater     store.HighWater
-	NoteHighWater func(store.HighWater)
+	NoteHighWater func(store.HighWater) error
 	// Grace is how long a server may be down before its replicas or copies are rebuilt. Zero means the default.
 	Grace time.Duration
 

@@ -39,7 +39,7 @@ type Config struct {
 	Peers []string
 	// HighWater is what NoteHighWater was last given. That, if not nil, should sync it somewhere other than in Dir. Each change waits for that.
 	HighWater     HighWater
-	NoteHighWater func(HighWater)
+	NoteHighWater func(HighWater) error
 	// DomainOf, if not nil, returns a server's failure domain. A partition's replicas are kept in different ones, if there are enough.
 	DomainOf func(name, addr string) string
 	// Grace is how long a server may be down before its replicas are made again elsewhere. Zero means DefaultGrace.

@@ -81,6 +81,7 @@ type server struct {
 	stateIsFull atomic.Bool
 	// highWater is the note that outlasts the disk. It is kept only if the cluster keepsNotes.
 	highWater atomic.Pointer[HighWater]
+	noteFails atomic.Bool
 }
 
 type life struct {
@@ -224,11 +225,15 @@ func (c *cluster) tryStart(s *server) (err error) {
 	config.Pool, config.Server = wire.NewPool(l.node), wire.NewServer(l.node)
 	config.Addr, config.NearBlockServers = cmp.Or(s.addr, s.name), s.near
 	if c.keepsNotes {
-		config.HighWater, config.NoteHighWater = *cmp.Or(s.highWater.Load(), &HighWater{}), func(note HighWater) {
+		config.HighWater, config.NoteHighWater = *cmp.Or(s.highWater.Load(), &HighWater{}), func(note HighWater) error {
 			time.Sleep(time.Duration(c.noteTime.Load()))
+			if s.noteFails.Load() {
+				return syscall.EIO
+			}
 			if !l.crashed.Load() {
 				s.highWater.Store(&note)
 			}
+			return nil
 		}
 	}
 	if os.Getenv("PADDOCK_LOG") != "" {

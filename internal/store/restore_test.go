@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -109,29 +110,57 @@ func TestDisksThatAllWentBackByOneChangeServeNothing(t *testing.T) {
 	})
 }
 
-func TestNotesThatHangStopNoChange(t *testing.T) {
+func TestAServerWhoseNoteFailsStopsNoChange(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
-		const hang = time.Minute
 		c.keepsNotes = true
 		c.boot()
 		c.put(key(0, "k"), "before")
-		c.noteTime.Store(int64(hang))
+		s := c.leader(0)
+		s.noteFails.Store(true)
 		began := time.Now()
 		for range 100 {
 			c.put(key(0, "k"), "meanwhile")
 		}
-		if took := time.Since(began); took > 2*time.Second {
+		if took := time.Since(began); took > 3*time.Second {
 			t.Errorf("the changes took %v of virtual time", took)
 		}
-		time.Sleep(hang / 2)
-		s := c.servers[0]
-		if _, err := host.DescribeBackup.Call(t.Context(), c.admin.To(s.addr), &host.BackupRequest{}); err == nil || !c.status(s).Members[0].NoteHung {
-			t.Errorf("a backup is told %v, and the status is %+v", err, c.status(s).Members[0])
+		time.Sleep(30 * time.Second)
+		own := c.status(s).Members[slices.Index(c.servers, s)]
+		if _, err := host.DescribeBackup.Call(t.Context(), c.admin.To(s.addr), &host.BackupRequest{}); err == nil || !own.NoteHung {
+			t.Errorf("a backup is told %v, and the status is %+v", err, own)
 		}
-		c.noteTime.Store(0)
-		time.Sleep(hang)
+		s.noteFails.Store(false)
+		c.awaitHealth()
 	})
+}
+
+func TestNothingIsConfirmedAheadOfTheNotes(t *testing.T) {
+	t.Parallel()
+	for _, hangs := range []bool{false, true} {
+		simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+			const outage = time.Minute
+			c.keepsNotes = true
+			c.boot()
+			c.put(key(0, "k"), "before")
+			leader := c.leader(0)
+			for _, s := range c.servers {
+				s.noteFails.Store(!hangs)
+			}
+			if hangs {
+				c.noteTime.Store(int64(outage))
+			}
+			if err := leader.store().Update(within(t, outage/2), 0, put(key(0, "k"), "meanwhile")); err == nil {
+				t.Error("a change was confirmed")
+			}
+			c.noteTime.Store(0)
+			for _, s := range c.servers {
+				s.noteFails.Store(false)
+			}
+			time.Sleep(outage)
+			c.put(key(0, "k"), "after")
+		})
+	}
 }
 
 func TestARestoreByABareMajorityTakesTheLatestCopyAndRefillsTheLateServer(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 )
 
@@ -164,6 +165,35 @@ func TestWritesWaitWhileEveryDiskLacksTheLastFile(t *testing.T) {
 			c.AwaitHealth()
 		})
 	}
+}
+
+func TestWritesWaitWhileEveryDiskLacksTheLastFileOfARetiredArena(t *testing.T) {
+	shape := Usual()
+	shape.Block, shape.Mounts = 2, 3
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		c.publish(a, "early")
+		time.Sleep(5 * time.Second)
+		attachOld := c.copyBlockDisks()
+		c.publish(a, "last")
+		c.Must(a.Unmount())
+		time.Sleep(50 * time.Millisecond) // for its arena to become a spare
+		c.Tamper(paddock.Control, func(tx kv.Tx) {
+			for _, spare := range tx.Scan(schema.Spares.In(paddock.Control), 100) {
+				id := schema.Number[paddock.ArenaID](spare.Key, 0)
+				record := schema.Get[schema.Arena](tx, schema.ArenaKey(id))
+				arena.Retire(tx, id, record)
+				schema.PutArena(tx, id, record)
+			}
+		})
+		attachRight := c.copyBlockDisks()
+		attachOld()
+		written := inBackground(func() error { c.publish(b, "meanwhile"); return nil })
+		time.Sleep(10 * time.Second)
+		attachRight()
+		<-written
+		c.expect(c.Mounts[2], "early", "last", "meanwhile")
+		c.AwaitHealth()
+	})
 }
 
 func TestAServerThatReturnsKeepsTheOnlyCopyOnAnOlderDisk(t *testing.T) {

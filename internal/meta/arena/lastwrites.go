@@ -14,7 +14,8 @@ import (
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
-// The stored tallies are a moment behind. What was written in that moment is at the ends of the arenas that are lent or spare.
+// The stored tallies are a moment behind. What was written in that moment is at the ends of the arenas that are lent or spare,
+// since a tenure ends only once the stored tallies count all that was written in it.
 // So a server that has restarted stands in until those ends have been compared with another copy that is sure, or else
 // with what every partition has published. That reads no data.
 

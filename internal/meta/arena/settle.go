@@ -173,9 +173,9 @@ func (t *term) endTenure(lent tenure) error {
 	if err != nil {
 		return err
 	}
-	if !closed.Uninterrupted && lent.arena != nil { // checkLastWrites finds the arena by its tenure
-		for _, name := range lent.arena.Listed() {
-			t.probe(t.ctx, name)
+	if lent.arena != nil { // checkLastWrites finds the arena only while it has a tenure
+		if err := t.catchUpTallies(lent.arena.Listed()); err != nil {
+			return err
 		}
 	}
 	next := schema.AlignToPage(closed.Length)

@@ -87,28 +87,46 @@ func (t *term) tallyLoop() {
 	}
 	var earlier lending
 	for wait.For(t.ctx, tallyPause) {
-		unnoted := slices.DeleteFunc(t.fleet(), isNoted)
-		if len(unnoted) == 0 {
-			continue
-		}
-		// If either step fails, the next round tries again.
-		var latest paddock.Token
-		err := t.update(t.ctx, func(tx kv.Tx) error {
-			latest = paddock.Token(kv.Counter(kv.Peek(tx, schema.LastToken.Key(paddock.Control))))
-			for _, m := range unnoted {
-				record := getServer(tx, m.name)
-				if m = t.member(m.name); record != nil && record.Disk == m.said.Disk {
-					m.noteDisk(record)
-					m.noteQuiet(record, earlier)
-					schema.Put(tx, schema.BlockServerKey(m.name), record)
-				}
+		if unnoted := slices.DeleteFunc(t.fleet(), isNoted); len(unnoted) > 0 {
+			if latest, err := t.storeTallies(unnoted, earlier); err == nil { // or the next round tries again
+				earlier = lending{latest, time.Now()}
 			}
-			return nil
-		})
-		if t.reload(t.ctx); err == nil {
-			earlier = lending{latest, time.Now()}
 		}
 	}
+}
+
+// storeTallies returns the last token that has been given out.
+func (t *term) storeTallies(servers []member, earlier lending) (latest paddock.Token, _ error) {
+	err := t.update(t.ctx, func(tx kv.Tx) error {
+		latest = paddock.Token(kv.Counter(kv.Peek(tx, schema.LastToken.Key(paddock.Control))))
+		for _, m := range servers {
+			record := getServer(tx, m.name)
+			if m = t.member(m.name); record != nil && record.Disk == m.said.Disk && !m.isUnchecked() {
+				m.noteDisk(record)
+				m.noteQuiet(record, earlier)
+				schema.Put(tx, schema.BlockServerKey(m.name), record)
+			}
+		}
+		return nil
+	})
+	return latest, errors.Join(err, t.reload(t.ctx))
+}
+
+// catchUpTallies returns once the stored tallies count all that the named servers have synced so far.
+func (t *term) catchUpTallies(names []string) error {
+	began := time.Now()
+	return errors.Join(inParallel(names, func(_ int, name string) error {
+		t.probe(t.ctx, name)
+		switch m := t.member(name); {
+		case m.upAt.Before(began) || m.isUnchecked():
+			return fmt.Errorf("%s has yet to show which disk it is on", name)
+		case !m.sameDisk() || m.said.Boot == m.record.TallyBoot && m.said.Tally <= m.record.Tally:
+			return nil
+		default:
+			_, err := t.storeTallies([]member{m}, lending{})
+			return err
+		}
+	})...)
 }
 
 // A lending is the last token that had been given out at some time.

@@ -116,14 +116,15 @@ func (h *Host) handleBackups() {
 		n := h.node.Load()
 		select {
 		case <-n.marked:
-			n.noteHighWater() // from now on the copies are known for old
+			if err := n.changeNote(n.fillNote); err != nil { // from now on the copies are known for old
+				return nil, err
+			}
 		default:
 		}
 		if err := (disk.Backup{Config: h.Disk, ID: r.Backup}).Remove(); err != nil {
 			return nil, err
 		}
-		h.noteRemoval(r.Backup)
-		return nil, nil
+		return nil, h.noteRemoval(r.Backup)
 	})
 	scanCopy.Handle(h.Server, h.scanCopy)
 	checkBackup.Handle(h.Server, func(_ context.Context, r *BackupRequest) (*wire.Empty, error) { return nil, h.checkPart(r.Backup) })
@@ -163,7 +164,9 @@ func (h *Host) sealBackup(_ context.Context, m *Manifest) (*wire.Empty, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.noteSeal(m.Backup)
+	if err := h.noteSeal(m.Backup); err != nil {
+		return nil, err
+	}
 	records := [][]byte{disk.Encode(m), own, nil}
 	return nil, dir.Write(manifestFile, func() (record []byte, _ error) {
 		record, records = records[0], records[1:]

@@ -98,16 +98,16 @@ func (n *node) adoptBackup() error {
 			w.Backup, w.Unbroken = id, w.Backup == id && w.Unbroken || n.order.restore != nil && n.order.restore.Backup == id
 		}
 	})
-	return nil
+	return n.noteHighWater() // which tries again, if that failed
 }
 
-func (h *Host) noteSeal(backup uint64) {
+func (h *Host) noteSeal(backup uint64) error {
 	h.sealed.Store(backup)
-	h.changeNote(func(w *HighWater) { w.Backup, w.Removed, w.Unbroken = backup, false, false })
+	return h.changeNote(func(w *HighWater) { w.Backup, w.Removed, w.Unbroken = backup, false, false })
 }
 
-func (h *Host) noteRemoval(backup uint64) {
-	h.changeNote(func(w *HighWater) {
+func (h *Host) noteRemoval(backup uint64) error {
+	return h.changeNote(func(w *HighWater) {
 		if w.Backup == backup {
 			w.Removed, w.Unbroken = true, w.Unbroken || h.sealed.Load() == backup
 		}

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -59,28 +58,20 @@ func (n *node) judgeGap(kind diskKind, batch *pebble.Batch) (*Gap, error) {
 	if gap.Open {
 		batch.Set(gapKey, disk.Encode(disk.Numbers{1}), nil)
 	}
-	batch.Set(notedKey, disk.Encode(disk.Numbers{cmp.Or(noted, neverNoted)}), nil)
 	return gap, nil
 }
 
-// neverNoted is under notedKey until a start has been noted. No start has so low a mark.
-const neverNoted = 1
-
 // hasFollowed reports whether the note has seen the last start that the disk knows to have been noted.
+// Disks of formats 1 to 5 do not say which that was. Any of them may be a copy, unless its note has a mark to show that it is not.
+// A note without numbers reads as mark 1.
 func (w *HighWater) hasFollowed(founding witness.Founding, noted uint64) bool {
-	switch noted {
-	case neverNoted:
-		return true
-	case 0: // formats 2 to 5 did not say whether they could keep a note, so a disk without one may be a copy
-		return w.Mark != 0
-	}
-	return w.Mark >= noted && !founding.Conflicts(witness.Founding(w.Founding))
+	return w.Mark >= max(noted, 2) && !founding.Conflicts(witness.Founding(w.Founding))
 }
 
 // noteStart tells the disk only after the note, so that no crash leaves a note that seems to have missed a start.
 func (n *node) noteStart(mark uint64) error {
-	if n.noteHighWater(); n.NoteHighWater == nil || n.highWater.Load().Unwritable {
-		return nil
+	if err := n.noteHighWater(); err != nil || n.NoteHighWater == nil {
+		return err
 	}
 	return n.disk.Log.Set(notedKey, disk.Encode(disk.Numbers{mark}), pebble.NoSync) // the first write of the start syncs it
 }

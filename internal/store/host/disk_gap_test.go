@@ -2,13 +2,10 @@ package host
 
 import "testing"
 
-func TestAnOlderFormatsDiskWithoutANoteMayBeACopy(t *testing.T) {
-	for _, unwritable := range []bool{false, true} {
-		if (&HighWater{Unwritable: unwritable}).hasFollowed(0, 0) {
-			t.Errorf("unwritable %t: a missing note was taken to have followed the disk", unwritable)
-		}
-		if !(&HighWater{Mark: 7, Unwritable: unwritable}).hasFollowed(0, 0) {
-			t.Errorf("unwritable %t: an upgrade with its note waits for the authority", unwritable)
+func TestAnOlderFormatsDiskMayBeACopyUnlessItsNoteHasAMark(t *testing.T) {
+	for mark, want := range map[uint64]bool{0: false, 1: false, 7: true} {
+		if got := (&HighWater{Mark: mark}).hasFollowed(0, 0); got != want {
+			t.Errorf("a note with mark %d has followed the disk: %t", mark, got)
 		}
 	}
 }

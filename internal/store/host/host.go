@@ -67,7 +67,7 @@ type Config struct {
 	DomainOf         func(name, addr string) string
 	Peers            []string
 	HighWater        HighWater
-	NoteHighWater    func(HighWater)
+	NoteHighWater    func(HighWater) error
 
 	Disk   disk.Config
 	Pool   *wire.Pool
@@ -115,7 +115,7 @@ type Host struct {
 	pending   atomic.Pointer[order]
 	highWater atomic.Pointer[HighWater]
 	noting    sync.Mutex
-	// notingSince is when the write of the note began, if one is under way.
+	// notingSince is when the write of the note began, if one is under way or has failed.
 	notingSince atomic.Pointer[time.Time]
 }
 

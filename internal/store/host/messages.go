@@ -154,8 +154,6 @@ type HighWater struct {
 	Removed bool
 	// Unbroken says that the server ran from the backup's beginning to its end, or that an operator has gone back to it.
 	Unbroken bool
-	// Unwritable says that no note can be kept for this start. It is never part of one.
-	Unwritable bool
 }
 
 type foundRequest struct{ Founding uint64 }

@@ -27,10 +27,7 @@ func (h *Host) migrateLineage(d *disk.Disk) error {
 	if stored, err := disk.Get(d.Log, lineageKey); err != nil || len(stored) > 0 {
 		return err
 	}
-	batch := d.Log.NewBatch()
-	batch.Set(lineageKey, disk.Encode(h.panel.Own.Format1Lineage(h.Name, mark)), nil)
-	batch.Set(notedKey, disk.Encode(disk.Numbers{neverNoted}), nil) // format 1 did not always keep a note
-	return d.Log.Commit(batch, pebble.Sync)
+	return d.Log.Set(lineageKey, disk.Encode(h.panel.Own.Format1Lineage(h.Name, mark)), pebble.Sync)
 }
 
 func (h *Host) migrateEntry(from int, key, value []byte) []byte {

@@ -125,9 +125,9 @@ func (n *node) isHung() bool {
 	return n.hasSyncedLongerThan(tick(hangTime/tickInterval)) || n.disk.LongestRead() > hangTime
 }
 
-// hasSyncedLongerThan reports whether the log's present sync has lasted more than the limit.
+// hasSyncedLongerThan reports whether the present sync of the log, or else of the note, has lasted more than the limit.
 func (n *node) hasSyncedLongerThan(limit tick) bool {
-	return n.syncing.Load() && !n.awaitsOnlyNote.Load() && n.now-n.syncBeganAt > limit
+	return n.syncing.Load() && n.now-n.syncBeganAt > limit && (!n.awaitsOnlyNote.Load() || n.hasNotedLongerThan(time.Duration(limit)*tickInterval))
 }
 
 func (n *node) beUnwellFor(ticks tick) { n.unwellUntil = max(n.unwellUntil, n.now+ticks) }

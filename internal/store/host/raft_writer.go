@@ -58,7 +58,9 @@ func (n *node) writeLogs(ctx context.Context) {
 		n.awaitsOnlyNote.Store(true)
 		n.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 		n.written.Ring()
-		n.awaitNote(ctx)
+		if !n.awaitNote(ctx) {
+			return
+		}
 		n.post(func() {
 			for _, w := range writes {
 				w.group.synced(w)

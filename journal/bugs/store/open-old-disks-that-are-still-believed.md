@@ -14,7 +14,7 @@
 
 ## Block disks that go back by under a second
 
-A snapshot that lacks the last piece of an arena [is now known](../blocks/bug-last-second-snapshots-took-new-files.md). That [holds while a partition is down](../../decisions/first-disks-and-last-seconds.md) too. By reading, it still passes if every arena that it falls short in was retired within that second.
+A snapshot that lacks the last piece of an arena [is now known](../blocks/bug-last-second-snapshots-took-new-files.md). That [holds while a partition is down](../../decisions/first-disks-and-last-seconds.md) too. It also [holds for an arena that was retired within that second](../../decisions/old-disks-each-with-its-end.md).
 
 For a snapshot that lacks nothing, no fix is possible, since it is the disk, byte for byte. One such disk is enough for new files to be placed.
 Those give `EIO` if the right disks then return all together. Nothing is destroyed: the right disks are known to be behind, and every file is there if they return in turn.
