@@ -27,7 +27,7 @@ func newInitCommand() *cobra.Command {
 mounts and for administrators. Give every host cluster.json and its own credential, and keep
 the authority to yourself. Copies of data go to different DOMAINs, such as racks. A server's
 domain is its HOST unless it is given one.`,
-		Example: `  paddock init --dir farm --meta m1:7400,m2:7400,m3:7400 --block b1:7410,b2:7410,b3:7410
+		Example: `  paddock init --dir farm --meta m1:7400,m2:7400,m3:7400,m4:7400,m5:7400 --block b1:7410,b2:7410,b3:7410
   paddock init --dir farm --meta solo=m1:7400 --block b1:7410@rack1,b2:7410@rack1,b3:7410@rack2`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) (err error) {
@@ -52,7 +52,7 @@ domain is its HOST unless it is given one.`,
 		},
 	}
 	target.addPlaceFlags(command)
-	command.Flags().StringSliceVar(&meta, "meta", nil, "the metadata `SERVERS`; 3 or 5 outlast failures")
+	command.Flags().StringSliceVar(&meta, "meta", nil, "the metadata `SERVERS`; a farm has 5, and 3 outlast one failure")
 	command.Flags().StringSliceVar(&block, "block", nil, "the block `SERVERS`")
 	shape.addFlags(command, 16)
 	return command
@@ -98,6 +98,7 @@ func describeNextSteps(config *cluster.Config) {
 // shapeFlags are the choices that init and up share.
 type shapeFlags struct {
 	partitions, replicas, copies int
+	sets                         int
 	lease                        time.Duration
 	command                      *cobra.Command
 }
@@ -106,6 +107,7 @@ func (s *shapeFlags) addFlags(command *cobra.Command, partitions int) {
 	s.command = command
 	command.Flags().IntVar(&s.partitions, "partitions", partitions, "Raft groups that share the metadata; fixed for good")
 	command.Flags().IntVar(&s.replicas, "replicas", 0, "metadata servers that hold each partition (default enough to outlast the loss of any minority)")
+	command.Flags().IntVar(&s.sets, "sets", 0, "divide the metadata among `N` fixed sets of five servers, or of --replicas, if one server cannot hold it all")
 	command.Flags().IntVar(&s.copies, "copies", 2, "block servers that hold each byte")
 	command.Flags().DurationVar(&s.lease, "lease", 10*time.Second, "how long a mount may be silent before it is fenced")
 }
@@ -113,7 +115,11 @@ func (s *shapeFlags) addFlags(command *cobra.Command, partitions int) {
 // apply completes the description of a new filesystem, which lists its servers already.
 func (s *shapeFlags) apply(config *cluster.Config) error {
 	config.Partitions, config.Replicas, config.Copies, config.Lease.Duration = s.partitions, s.replicas, s.copies, s.lease
-	if !s.command.Flags().Changed("replicas") {
+	if s.command.Flags().Changed("sets") {
+		if err := s.applySets(config); err != nil {
+			return usageError{err}
+		}
+	} else if !s.command.Flags().Changed("replicas") {
 		config.Replicas, config.ReplicasGrow = defaultReplicas(len(config.Meta)), true
 	}
 	if !s.command.Flags().Changed("copies") {
@@ -121,6 +127,20 @@ func (s *shapeFlags) apply(config *cluster.Config) error {
 	}
 	if err := config.Validate(); err != nil {
 		return usageError{err}
+	}
+	return nil
+}
+
+// applySets rounds the default number of partitions up, so that each server of a set leads as many.
+func (s *shapeFlags) applySets(config *cluster.Config) (err error) {
+	if !s.command.Flags().Changed("replicas") {
+		config.Replicas = farmReplicas
+	}
+	if config.Sets, err = chooseSets(config.Meta, s.sets, config.Replicas); err != nil {
+		return err
+	}
+	if servers := s.sets * config.Replicas; !s.command.Flags().Changed("partitions") {
+		config.Partitions = (s.partitions + servers - 1) / servers * servers
 	}
 	return nil
 }

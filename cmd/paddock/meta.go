@@ -40,7 +40,7 @@ func newMetaCommand() *cobra.Command {
 					return peers.note(s.discover(ctx, other))
 				}
 				config := meta.Config{
-					Name: self.Name, Addr: self.Addr, Filesystem: s.config.Filesystem,
+					Name: self.Name, Addr: self.Addr, Filesystem: s.config.Filesystem, Sets: s.config.Sets,
 					Partitions: s.config.Partitions, Replicas: s.config.Replicas, ReplicasGrow: s.config.ReplicasGrow, Copies: s.config.Copies, Lease: s.config.Lease.Duration,
 					Network: network, FS: vfs.Default, Dir: filepath.Join(s.data, "store"), MemoryBytes: int64(memory), Seed: rand.Uint64(),
 					Log: s.log, Metrics: s.metrics, Prepare: s.prepare, Grace: grace, RootUID: s.config.RootUID, RootGID: s.config.RootGID,

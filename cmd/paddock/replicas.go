@@ -6,11 +6,14 @@ import (
 	"github.com/paddockfs/paddock/internal/cluster"
 )
 
+// farmReplicas lets one replica be slow or down while the rest still commit without witnesses.
+const farmReplicas = 5
+
 // minority returns how many of some voters can be lost.
 func minority(voters int) int { return (voters - 1) / 2 }
 
 // defaultReplicas is enough to outlast the loss of any minority of the metadata servers.
-func defaultReplicas(servers int) int { return max(min(servers, 5), 2*minority(servers)+1) }
+func defaultReplicas(servers int) int { return max(min(servers, farmReplicas), 2*minority(servers)+1) }
 
 // lossLimit says how many metadata servers may be lost, or nothing if that is any minority of them.
 func lossLimit(servers, replicas int) string {

@@ -116,6 +116,9 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", server.Name, server.Addr, server.state(), s.burden(server))
 	}
 	table.Flush()
+	if s.fixedSets && s.Tolerance != nil {
+		s.Tolerance.describe(w)
+	}
 	if s.Leader == "" {
 		return
 	}

@@ -69,6 +69,9 @@ type status struct {
 	AwaitsAuthority bool `json:"awaits_authority,omitempty"`
 	// Trash is nil unless "paddock status" asks.
 	Trash *trashStatus `json:"trash,omitempty"`
+	// Tolerance is nil while some partition's replicas are unknown.
+	Tolerance *tolerance `json:"outlasts,omitempty"`
+	fixedSets bool
 	// Problems each say what is wrong, and what to do.
 	Problems []string `json:"problems"`
 }
@@ -175,6 +178,7 @@ func (c *console) survey(ctx context.Context) *status {
 			s.CatchingUp = append(s.CatchingUp, server.Name)
 		}
 	}
+	s.Tolerance, s.fixedSets = toleranceOf(s, metaDomainIn(c.config)), len(c.config.Sets) > 0
 	c.diagnose(s, leaderErr)
 	return s
 }

@@ -142,6 +142,7 @@ func (u *up) adopt(config *cluster.Config) error {
 		{"block", u.block, len(config.Block)},
 		{"partitions", u.shape.partitions, config.Partitions},
 		{"replicas", u.shape.replicas, config.Replicas},
+		{"sets", u.shape.sets, len(config.Sets)},
 		{"copies", u.shape.copies, config.Copies},
 	} {
 		if u.changed(fixed.flag) && fixed.given != fixed.has {

@@ -51,6 +51,8 @@ type Config struct {
 	Block    []Server `json:"block_servers"`
 	// ReplicasGrow says that nobody asked for a number of replicas, so that it rises as metadata servers are added.
 	ReplicasGrow bool `json:"replicas_grow"`
+	// Sets, if there are any, are the fixed sets of metadata servers that the partitions were first put on.
+	Sets [][]string `json:"sets,omitempty"`
 	// RootUID and RootGID are the first owners of the top directory: those of whoever made the filesystem.
 	RootUID uint32 `json:"root_uid"`
 	RootGID uint32 `json:"root_gid"`
@@ -154,6 +156,28 @@ func (c *Config) Validate() error {
 				return fmt.Errorf("%s is taken; give each server a name and an address of its own", unique)
 			}
 			taken[unique] = true
+		}
+	}
+	return c.validateSets()
+}
+
+func (c *Config) validateSets() error {
+	if len(c.Sets) > c.Partitions || len(c.Sets) > 0 && c.ReplicasGrow {
+		return fmt.Errorf("%d fixed sets need at least as many partitions, and a number of replicas that does not grow", len(c.Sets))
+	}
+	free := map[string]bool{}
+	for _, s := range c.Meta {
+		free[s.Name] = true
+	}
+	for _, set := range c.Sets {
+		if len(set) != c.Replicas {
+			return fmt.Errorf("the set %q must have %d servers, one for each replica", set, c.Replicas)
+		}
+		for _, name := range set {
+			if !free[name] {
+				return fmt.Errorf("the set %q has %q, which is no metadata server or is in a set already", set, name)
+			}
+			free[name] = false
 		}
 	}
 	return nil

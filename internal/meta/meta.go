@@ -43,7 +43,8 @@ type Config struct {
 	// These are the same on every server.
 	Founders                     []store.Member
 	Partitions, Replicas, Copies int
-	// ReplicasGrow is as in store.Config.
+	// Sets and ReplicasGrow are as in store.Config.
+	Sets         [][]string
 	ReplicasGrow bool
 	// TooFewHosts lets copies share a host. See arena.Config.
 	TooFewHosts bool
@@ -88,7 +89,7 @@ func Run(ctx context.Context, cfg Config) error {
 	grantor := grant.NewGrantor(server, grant.Window(cfg.Lease))
 	lookout := reclaim.NewLookout(grantor)
 	s, err := store.Open(ctx, store.Config{
-		Name: cfg.Name, Addr: cfg.Addr, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas, ReplicasGrow: cfg.ReplicasGrow,
+		Name: cfg.Name, Addr: cfg.Addr, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas, ReplicasGrow: cfg.ReplicasGrow, Sets: cfg.Sets,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
 		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers, NearBlockServers: cfg.NearBlockServers,
 		Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,

@@ -27,6 +27,8 @@ type Config struct {
 	Founders   []Member
 	Partitions int
 	Replicas   int
+	// Sets, if there are any, each name Replicas of the founders. Every partition then lies on one set. They too are the same for good.
+	Sets [][]string
 	// ReplicasGrow raises the number of replicas as servers are added, so that any minority of them may be lost.
 	ReplicasGrow bool
 	// BlockServers are the addresses of some block servers, to be witnesses beside the founders.

@@ -11,16 +11,30 @@ func (s *Store) separated(r *roster.Roster) *roster.Roster {
 	if s.config.DomainOf == nil {
 		return r
 	}
+	if len(s.config.Sets) > 0 {
+		next, _ := r.BySets(func(sets *roster.Roster) (*roster.Roster, error) { return sets.Separated(s.config.DomainOf), nil })
+		return next
+	}
 	return r.Separated(s.config.DomainOf)
 }
 
 // rosterWith is Roster.With, with regard to failure domains.
 func (s *Store) rosterWith(r *roster.Roster, server roster.Server) (*roster.Roster, error) {
+	if len(s.config.Sets) > 0 {
+		return r.BySets(func(sets *roster.Roster) (*roster.Roster, error) { return sets.Refilled(server, s.domainOf) })
+	}
 	next, err := r.With(server)
 	if err != nil {
 		return nil, err
 	}
 	return s.separated(next), nil
+}
+
+func (s *Store) domainOf(name, addr string) string {
+	if s.config.DomainOf == nil {
+		return name
+	}
+	return s.config.DomainOf(name, addr)
 }
 
 // separateReplicas runs at each roll call, because the founding roster knows no domains, and any restart may change them.

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -50,7 +51,13 @@ func (s *Store) setLost(ctx context.Context, name string, lost bool, status *Sta
 		}
 		server := r.Servers[at]
 		server.Lost = lost
-		return s.rosterWith(r, server)
+		next, err := s.rosterWith(r, server)
+		// A second set could fill a server, and stop both. One that is down has said nothing of its room, and is soon lost too.
+		isOverfilled := func(m MemberStatus) bool { return m.Up && m.Name == status.OverfilledBy(next) }
+		if err == nil && lost && len(s.config.Sets) > 0 && slices.ContainsFunc(status.Members, isOverfilled) {
+			return nil, syscall.ENOSPC
+		}
+		return next, err
 	})
 	if err == nil && lost {
 		s.config.Log.Warn("a metadata server is lost, so its replicas will be rebuilt on the others", "server", name, "after", s.config.Grace)

@@ -63,8 +63,12 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	for _, m := range config.Founders {
 		servers = append(servers, roster.Server{Name: m.Name, Addr: m.Addr})
 	}
+	founding := roster.Found(servers, config.Partitions, config.Replicas)
+	if len(config.Sets) > 0 {
+		founding = roster.FoundOnSets(servers, config.Partitions, config.Sets)
+	}
 	s := &Store{
-		config: config, founding: roster.Found(servers, config.Partitions, config.Replicas),
+		config: config, founding: founding,
 		router: route.New(config.Pool, nil), leaders: make([]atomic.Pointer[leader], config.Partitions),
 	}
 	s.nonce.Store(xxhash.Sum64String(config.Name) << 32)

@@ -47,6 +47,8 @@ type Shape struct {
 	Seed                         uint64
 	Meta, Block, Mounts          int
 	Partitions, Replicas, Copies int
+	// Sets are as in store.Config.
+	Sets [][]string
 	// Spares is how many metadata servers run without being members.
 	Spares          int
 	Lease, Patience time.Duration

@@ -43,7 +43,7 @@ func (m *MetaServer) prepare(l *life) func() error {
 	m.drive = &drive{syncTime: c.Shape.SyncTime, stopped: l.ctx.Done()}
 	config := meta.Config{
 		Name: m.Name, Addr: m.Name, Filesystem: filesystem, Lease: c.Shape.Lease, Grace: c.Shape.Grace,
-		Partitions: c.Shape.Partitions, Replicas: c.Shape.Replicas, Copies: c.Shape.Copies,
+		Partitions: c.Shape.Partitions, Replicas: c.Shape.Replicas, Sets: c.Shape.Sets, Copies: c.Shape.Copies,
 		BlockServers: Names(c.Blocks), ChunkBytes: c.Shape.ChunkBytes,
 		Network: l.network, FS: sizedFS{errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.drive.perform)), c.Shape.MetaDiskBytes, &m.fillers, &m.tight}, Dir: "store",
 		Seed: c.fork().Uint64(), Log: l.log, Prepare: c.tap(m.Name), Opened: m.store.Store,

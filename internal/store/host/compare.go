@@ -1,15 +1,13 @@
 package host
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock"
@@ -30,7 +28,7 @@ const (
 	// The later ones are comparisonRest apart, or restPerWork times as long as the hashing took.
 	comparisonRest = time.Minute
 	restPerWork    = 100
-	// A replica waits digestPatience for the others' hashes, beyond the time that its own took.
+	// A replica waits digestPatience for another's hashing to begin or go on, beyond the time that its own took.
 	digestPatience = 5 * time.Second
 	digestTimeout  = time.Second
 	digestPause    = 100 * time.Millisecond
@@ -43,6 +41,8 @@ func markerKey(p paddock.Partition) []byte { return append(raftlog.Numbered(p), 
 // A comparison is a term's knowledge of whether its state is the majority's.
 type comparison struct {
 	wanted wait.Bell
+	// awaited is set once somebody has waited for the next verdict.
+	awaited atomic.Bool
 	// verdicts takes the outcome of the one marker that is under way.
 	verdicts chan verdict
 
@@ -68,6 +68,7 @@ func (t *Term) Agreed(ctx context.Context) error {
 	if agreed {
 		return nil
 	}
+	c.awaited.Store(true)
 	c.wanted.Ring()
 	select {
 	case <-next:
@@ -87,6 +88,7 @@ func (c *comparison) note(err error) {
 	if !errors.Is(err, errUncompared) {
 		c.agreed = err == nil
 	}
+	c.awaited.Store(false)
 	close(c.next)
 	c.last, c.next = err, make(chan struct{})
 }
@@ -104,24 +106,39 @@ func (t *Term) beginComparing() {
 func (t *Term) compareContinually() {
 	c := &t.comparison
 	for rest := firstComparison; ; {
+		v := t.compareAfter(rest)
+		if t.ctx.Err() != nil {
+			return
+		}
+		c.note(v.err)
+		rest = max(comparisonRest, restPerWork*v.hashing)
+		wait.For(t.ctx, rest/restPerWork+v.hashing) // those who wait ask again at once
+	}
+}
+
+// compareAfter waits for the rest and then for this server's other routine comparisons, unless somebody wants a verdict.
+// A hashing keeps the tables of its moment on the disk, so several slow ones at once would take much room.
+func (t *Term) compareAfter(rest time.Duration) verdict {
+	c, routine := &t.comparison, t.group.node.hashPace.routineComparison
+	select {
+	case <-time.After(rest):
 		select {
-		case <-time.After(rest):
+		case routine <- struct{}{}:
+			defer func() { <-routine }()
 		case <-c.wanted:
 		case <-t.ctx.Done():
-			return
 		}
-		if _, err := t.Write(raftlog.Writes{}.Append(string(markerKey(t.Partition)), nil)); err != nil {
-			return
-		}
+	case <-c.wanted:
+	case <-t.ctx.Done():
+	}
+	if _, err := t.Write(raftlog.Writes{}.Append(string(markerKey(t.Partition)), nil)); err == nil {
 		select {
 		case v := <-c.verdicts:
-			c.note(v.err)
-			rest = max(comparisonRest, restPerWork*v.hashing)
-			wait.For(t.ctx, rest/restPerWork+v.hashing) // those who wait ask again at once
+			return v
 		case <-t.ctx.Done():
-			return
 		}
 	}
+	return verdict{err: errUncompared}
 }
 
 // noticeMarker begins a comparison if the jobs, which are yet to be applied, have a marker. It belongs to the applier.
@@ -134,23 +151,24 @@ func (g *group) noticeMarker(ctx context.Context, jobs []applyJob) error {
 		g.stopComparing()
 	}
 	ctx, g.stopComparing = context.WithCancel(ctx)
+	h := newHashing(g.id, marked.at)
+	if marked.term != nil {
+		h.awaited = &marked.term.comparison.awaited
+	}
+	g.slot.hashing.Store(h)
 	g.node.workers.Go(func() {
-		if v := g.compare(ctx, marked.rows, marked.at); marked.term != nil {
+		if v := g.compare(ctx, marked.rows, h); marked.term != nil {
 			marked.term.comparison.verdicts <- v
 		}
 	})
 	return nil
 }
 
-func (g *group) compare(ctx context.Context, state *pebble.Iterator, at raftlog.Position) verdict {
-	began := time.Now()
-	sum, err := hashState(ctx, state, raftlog.ProgressKey(g.partition))
-	hashing := time.Since(began)
+func (g *group) compare(ctx context.Context, state *pebble.Iterator, own *hashing) verdict {
+	hashing, err := own.run(ctx, g.node.hashPace, state, raftlog.ProgressKey(g.partition))
 	if err != nil {
 		return verdict{errUncompared, hashing}
 	}
-	own := digest{Replica: g.id, At: at, Sum: sum}
-	g.slot.digest.Store(&own)
 	others, err := ask(ctx, g.node, func() []voter {
 		if !g.isVoter() {
 			return nil
@@ -160,9 +178,8 @@ func (g *group) compare(ctx context.Context, state *pebble.Iterator, at raftlog.
 	if err != nil {
 		return verdict{errUncompared, hashing}
 	}
-	patient, cancel := context.WithTimeout(ctx, digestPatience+hashing)
-	defer cancel()
-	return verdict{g.judge(ctx, own.Sum, g.gatherSums(patient, own, others), len(others)+1), hashing}
+	votes := g.gatherSums(ctx, own, others, digestPatience+hashing)
+	return verdict{g.judge(ctx, own.digest.Load().Sum, votes, len(others)+1), hashing}
 }
 
 func (g *group) judge(ctx context.Context, own uint64, votes map[uint64]int, voters int) error {
@@ -183,32 +200,17 @@ func (g *group) judge(ctx context.Context, own uint64, votes map[uint64]int, vot
 		g.partition, paddock.ErrCorrupt)
 }
 
-// hashState closes the iterator. It leaves out the one key that is each replica's own.
-func hashState(ctx context.Context, state *pebble.Iterator, own []byte) (uint64, error) {
-	hash := xxhash.New()
-	var lengths []byte
-	for state.First(); state.Valid() && ctx.Err() == nil; state.Next() {
-		if key, value := state.Key(), state.Value(); !bytes.Equal(key, own) {
-			lengths = binary.AppendUvarint(binary.AppendUvarint(lengths[:0], uint64(len(key))), uint64(len(value)))
-			hash.Write(lengths)
-			hash.Write(key)
-			hash.Write(value)
-		}
-	}
-	return hash.Sum64(), errors.Join(state.Close(), ctx.Err())
-}
-
-// gatherSums counts the voters that have each hash, until one has a majority, all have answered, or ctx ends.
-func (g *group) gatherSums(ctx context.Context, own digest, others []voter) map[uint64]int {
+// gatherSums counts the voters that have each hash, until one has a majority, or all have answered or been given up.
+func (g *group) gatherSums(ctx context.Context, own *hashing, others []voter, patience time.Duration) map[uint64]int {
 	ctx, cancel := context.WithCancel(ctx)
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	defer cancel()
 	answers := make(chan *digest, len(others))
 	for _, v := range others {
-		asking.Go(func() { answers <- g.awaitDigest(ctx, v, own.At) })
+		asking.Go(func() { answers <- g.awaitDigest(ctx, v, own, patience) })
 	}
-	votes := map[uint64]int{own.Sum: 1}
+	votes := map[uint64]int{own.digest.Load().Sum: 1}
 	for range others {
 		if theirs := <-answers; theirs != nil {
 			if votes[theirs.Sum]++; 2*votes[theirs.Sum] > len(others)+1 {
@@ -219,14 +221,18 @@ func (g *group) gatherSums(ctx context.Context, own digest, others []voter) map[
 	return votes
 }
 
-// awaitDigest returns nil if the voter does not come up with its hash as of that entry.
-func (g *group) awaitDigest(ctx context.Context, v voter, at raftlog.Position) *digest {
-	for v.peer != nil {
+// awaitDigest returns nil if the voter does not come up with its hash as of that entry, and gets no nearer to it for that long.
+func (g *group) awaitDigest(ctx context.Context, v voter, own *hashing, patience time.Duration) *digest {
+	for progress, progressAt := uint64(0), time.Now(); v.peer != nil && time.Since(progressAt) < patience; {
 		call, cancel := context.WithTimeout(ctx, digestTimeout)
-		theirs, err := askDigest.Call(call, v.peer.client, &digestRequest{Partition: g.partition})
+		theirs, err := askDigest.Call(call, v.peer.client, &digestRequest{Partition: g.partition, Awaited: own.awaited.Load()})
 		cancel()
-		if err == nil && theirs.Replica == v.id && theirs.At == at {
+		switch {
+		case err != nil || theirs.Replica != v.id || theirs.At != own.at:
+		case theirs.Unfinished == 0:
 			return theirs
+		case theirs.Unfinished > progress:
+			progress, progressAt = theirs.Unfinished, time.Now()
 		}
 		if err != nil && !paddock.Transient(err) || !wait.For(ctx, digestPause) {
 			break
@@ -235,11 +241,18 @@ func (g *group) awaitDigest(ctx context.Context, v voter, at raftlog.Position) *
 	return nil
 }
 
-func (n *node) lastDigest(p paddock.Partition) *digest {
-	if int(p) < len(n.slots) && n.slots[p].digest.Load() != nil {
-		return n.slots[p].digest.Load()
+func (n *node) lastDigest(request *digestRequest) *digest {
+	if int(request.Partition) >= len(n.slots) {
+		return &digest{}
 	}
-	return &digest{}
+	h := n.slots[request.Partition].hashing.Load()
+	if h == nil {
+		return &digest{}
+	}
+	if request.Awaited {
+		h.awaited.Store(true)
+	}
+	return h.digest.Load()
 }
 
 // giveWay gives the slot to an empty replica, which the leader will fill.

@@ -51,9 +51,17 @@ func seatsIn(r *roster.Roster) int {
 // witnessesWithout returns the addresses of the metadata servers that have seats if those are excused.
 func (n *node) witnessesWithout(excused disk.Numbers) (addrs []string) {
 	r := n.seated.Load()
-	for i, s := range r.Servers {
-		if s.Name != n.Name && !s.Removed && !slices.Contains(excused, uint64(i+1)) && len(addrs) < seatsIn(r) {
-			addrs = append(addrs, s.Addr)
+	seats, first := seatsIn(r), []roster.ServerID(nil)
+	if n.Founding.OnSets {
+		// A server's witnesses are the rest of the set that it was founded in, so that no set depends on another.
+		seats, first = max(n.Founding.Replicas()-1, 2), n.Founding.MatesOf(n.Founding.IDOf(n.Name))
+	}
+	for _, comesFirst := range []bool{true, false} {
+		for i, s := range r.Servers {
+			if slices.Contains(first, roster.ServerID(i+1)) == comesFirst &&
+				s.Name != n.Name && !s.Removed && !slices.Contains(excused, uint64(i+1)) && len(addrs) < seats {
+				addrs = append(addrs, s.Addr)
+			}
 		}
 	}
 	return addrs
@@ -132,6 +140,20 @@ func excusable(r *roster.Roster, name string, domainOf func(name, addr string) s
 	return append(ids, inTurn[min(len(inTurn), seatsIn(r)):]...)
 }
 
+// toExcuse leaves a server of a fixed set with the rest of its present set, if it is in one.
+func (n *node) toExcuse(r *roster.Roster) (ids disk.Numbers) {
+	mates := r.MatesOf(r.IDOf(n.Name))
+	if !n.Founding.OnSets || len(mates) < 2 {
+		return excusable(r, n.Name, n.DomainOf)
+	}
+	for i := range r.Servers {
+		if !slices.Contains(mates, roster.ServerID(i+1)) {
+			ids = append(ids, uint64(i+1))
+		}
+	}
+	return ids
+}
+
 // keepSeats makes the excused servers follow the roster.
 func (n *node) keepSeats() error {
 	if _, err := await(n.ctx, n, n.marked); err != nil {
@@ -139,7 +161,7 @@ func (n *node) keepSeats() error {
 	}
 	var present disk.Numbers
 	for {
-		if next := excusable(n.seated.Load(), n.Name, n.DomainOf); !slices.Equal(next, present) {
+		if next := n.toExcuse(n.seated.Load()); !slices.Equal(next, present) {
 			if err := n.excuse(present, next); err != nil {
 				return err
 			}

@@ -13,7 +13,7 @@
 //	a write       raft_term.go, raft_group.go, raft_writer.go, raft_apply.go
 //	a read        raft_confirm.go
 //	an election   peers.go, raft_election.go
-//	a wrong row   compare.go
+//	a wrong row   compare.go, compare_hash.go
 //	a move        steer.go, snapshot.go, slot.go
 //	an old disk   disk_mark.go, disk_empty.go, disk_highwater.go, disk_gap.go, disk_attest.go, disk_wary.go, disk_lastcopy.go
 //	a backup      backup_cut.go, backup_backups.go, copies.go, parked.go, backup_revert.go
@@ -98,6 +98,7 @@ type Config struct {
 type Host struct {
 	Config
 	fingerprint uint64
+	hashPace    *hashPace
 	complaint   sync.Once
 	confronted  sync.Once
 	foreigners  sync.Map // the addresses that complainOfFounding has named
@@ -126,7 +127,7 @@ var errBehind = errors.New("this disk has lost entries that it once confirmed")
 // If the disk is full, it waits for room until ctx ends.
 func Open(ctx context.Context, config Config) (*Host, error) {
 	founding := config.Founding.Describe()
-	h := &Host{Config: config, fingerprint: xxhash.Sum64String(founding), metrics: newMetrics(config.Metrics)}
+	h := &Host{Config: config, fingerprint: xxhash.Sum64String(founding), metrics: newMetrics(config.Metrics), hashPace: newHashPace()}
 	h.panel = witness.NewPanel(config.Pool, config.Name, config.BlockServers)
 	h.panel.AlsoSeat(config.SpreadBlockServers)
 	err := h.givenRoom(ctx, func() (err error) {
@@ -280,7 +281,7 @@ func (h *Host) handle() {
 		return h.node.Load().receiveChunk(ctx, c)
 	})
 	askDigest.Handle(h.Server, func(_ context.Context, r *digestRequest) (*digest, error) {
-		return h.node.Load().lastDigest(r.Partition), nil
+		return h.node.Load().lastDigest(r), nil
 	})
 	orderFound.Handle(h.Server, func(ctx context.Context, r *foundRequest) (*wire.Empty, error) {
 		return nil, h.Found(ctx, witness.Founding(r.Founding))

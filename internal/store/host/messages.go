@@ -197,13 +197,19 @@ type chunk struct {
 // A chunkReceipt says whether the replica now has all that the snapshot holds.
 type chunkReceipt struct{ CaughtUp bool }
 
-type digestRequest struct{ Partition paddock.Partition }
+type digestRequest struct {
+	Partition paddock.Partition
+	// Awaited means that something waits for the outcome.
+	Awaited bool
+}
 
 // A digest is the hash of a replica's state as of an entry.
 type digest struct {
 	Replica uint64
 	At      raftlog.Position
 	Sum     uint64
+	// Unfinished, unless it is zero, says that there is no Sum yet. It rises as the hashing goes on.
+	Unfinished uint64
 }
 
 func pack(p paddock.Partition, m *pb.Message) message {

@@ -377,8 +377,8 @@ func (z *claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *digest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Replica)
 	o, err = z.At.MarshalMsg(o)
 	if err != nil {
@@ -386,6 +386,7 @@ func (z *digest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Sum)
+	o = msgp.AppendUint64(o, z.Unfinished)
 	return
 }
 
@@ -422,6 +423,14 @@ func (z *digest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unfinished, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unfinished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -436,16 +445,17 @@ func (z *digest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *digest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.At.Msgsize() + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + z.At.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z digestRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint16(o, uint16(z.Partition))
+	o = msgp.AppendBool(o, z.Awaited)
 	return
 }
 
@@ -470,6 +480,14 @@ func (z *digestRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Awaited, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Awaited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -484,7 +502,7 @@ func (z *digestRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z digestRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint16Size
+	s = 1 + msgp.Uint16Size + msgp.BoolSize
 	return
 }
 

@@ -22,8 +22,8 @@ type slot struct {
 	seen    atomic.Pointer[sighting]
 	term    atomic.Pointer[Term]
 	cramped atomic.Bool
-	// digest is from the last comparison.
-	digest atomic.Pointer[digest]
+	// hashing is that of the last comparison.
+	hashing atomic.Pointer[hashing]
 
 	// Whoever has filled receiving owns arrival.
 	receiving  chan struct{}

@@ -30,7 +30,7 @@ func (r *Roster) Separated(domainOf func(name, addr string) string) *Roster {
 
 // moveApart moves one of a partition's replicas to a domain that has at least two fewer, if it can. It never moves the first, which leads.
 func moveApart(place, active []ServerID, domains map[ServerID]string, held map[ServerID]int) bool {
-	others := slices.DeleteFunc(slices.Clone(active), func(id ServerID) bool { return slices.Contains(place, id) })
+	others := without(active, place)
 	if len(others) == 0 || len(place) == 1 {
 		return false
 	}

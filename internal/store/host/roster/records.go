@@ -15,6 +15,8 @@ type Roster struct {
 	Servers []Server
 	// Placement lists each partition's servers. The first should lead.
 	Placement [][]ServerID
+	// OnSets is true only of a founding roster that FoundOnSets made. It is not stored.
+	OnSets bool `msg:"-"`
 }
 
 // A Server is an entry in the roster. It stays there when it is removed, so that IDs stay put.

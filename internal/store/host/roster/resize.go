@@ -23,7 +23,7 @@ func (r *Roster) grownTo(replicas int, active []ServerID) *Roster {
 		held[id]++
 	}
 	for _, place := range r.Placement {
-		others := slices.DeleteFunc(slices.Clone(active), func(id ServerID) bool { return slices.Contains(place, id) })
+		others := without(active, place)
 		slices.SortStableFunc(others, func(a, b ServerID) int { return cmp.Compare(held[a], held[b]) })
 		others = others[:replicas-len(place)]
 		for _, id := range others {

@@ -53,7 +53,11 @@ func (r *Roster) Describe() string {
 	for _, s := range r.Servers {
 		names = append(names, s.Name)
 	}
-	return fmt.Sprintf("%d partitions of %d replicas on %s", len(r.Placement), len(r.Placement[0]), strings.Join(names, ", "))
+	text := fmt.Sprintf("%d partitions of %d replicas on %s", len(r.Placement), len(r.Placement[0]), strings.Join(names, ", "))
+	if r.OnSets {
+		text += fmt.Sprint(", in the fixed sets ", r.sets())
+	}
+	return text
 }
 
 // IDOf returns zero if no server has that name.
@@ -97,6 +101,15 @@ func (r *Roster) active() (ids []ServerID) {
 // With returns the next roster, in which the server of that name is as given,
 // and replicas are spread evenly again by as few moves as it finds.
 func (r *Roster) With(server Server) (*Roster, error) {
+	next, err := r.withEntry(server)
+	if err == nil {
+		next.rebalance()
+	}
+	return next, err
+}
+
+// withEntry returns the next roster, with a placement that is its own and has yet to be changed.
+func (r *Roster) withEntry(server Server) (*Roster, error) {
 	next := &Roster{Version: r.Version + 1, Servers: slices.Clone(r.Servers)}
 	if id := r.IDOf(server.Name); id != 0 {
 		next.Servers[id-1] = server
@@ -109,7 +122,6 @@ func (r *Roster) With(server Server) (*Roster, error) {
 	for _, place := range r.Placement {
 		next.Placement = append(next.Placement, slices.Clone(place))
 	}
-	next.rebalance()
 	return next, nil
 }
 
@@ -152,7 +164,7 @@ func (r *Roster) rebalance() {
 
 // moveReplica moves one of a partition's replicas, if it must or if it can go from a fullest server to an emptiest.
 func moveReplica(place, active []ServerID, held map[ServerID]int) bool {
-	others := slices.DeleteFunc(slices.Clone(active), func(id ServerID) bool { return slices.Contains(place, id) })
+	others := without(active, place)
 	if len(others) == 0 {
 		return false
 	}
