@@ -313,7 +313,7 @@ All were on a busy machine, and each case held when it was run again with less b
 
 | Case | Outcome |
 |---|---|
-| `TestACallFromBeforeAFenceFailsHoweverSoonTheMountRejoins` | **An old `unlink` removed a later frame,** once, at a load of 270, with a change to the census that was [then taken back](decisions/write-intent.md). Without that change it passed 120 of 120 runs, eight at a time on four busy cores. That does not clear the census's rule that a thread which has run for 5 ms has left its call. |
+| `TestACallFromBeforeAFenceFailsHoweverSoonTheMountRejoins` | **An old `unlink` removed a later frame,** once, at a load of 270, with a change to the census that was [then taken back](decisions/write-intent.md). Without that change it passed 120 of 120 runs, eight at a time on four busy cores. That does not clear the census's rule that a thread which has run for 5 ms has left its call. That rule, and three other gaps, have [since gone](decisions/calls-across-a-fence.md). |
 | `overload-holds-no-election` | It failed once, with no election and 39 errors, while six other cases shared its three cores. The errors were not examined. |
 | `busy-directory-moves` | It failed once, at 16.5 s against a limit of 12, with 48 mounts on three shared cores. |
 | `unread-replies-are-bounded`, `slow-holder-delays-briefly`, `fenced-credential-changes-nothing`, and four cases of fences and writes | Each gave no verdict once, on a time limit or a broken script. |

@@ -7,7 +7,7 @@
  * and a rejoin may be given up once it has its epoch.
  * An epoch may be fenced again while the order to rejoin is on its way. The two are taken to be dated exactly.
  * A second mount may start under the same name.
- * The drain is taken to be exact: internal/mount/fusedev/drain.go says how near the real one comes.
+ * The drain stands for internal/mount/proc/census.go, which refuses each call that it cannot prove to be new.
  *
  * Each WITHOUT_ macro takes out one safeguard, and must make the check fail.
  */

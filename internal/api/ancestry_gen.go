@@ -3,7 +3,13 @@
 package api
 
 import (
+	"github.com/paddockfs/paddock"
 	"github.com/tinylib/msgp/msgp"
+)
+
+// Size limits for msgp deserialization
+const (
+	z1295aec7limitArrays = 1048576
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -108,5 +114,171 @@ func (z *BeneathRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BeneathRequest) Msgsize() (s int) {
 	s = 1 + z.Inode.Msgsize() + z.Dir.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WritersReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Epochs)))
+	for za0001 := range z.Epochs {
+		o, err = z.Epochs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Epochs", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Subdirectories)))
+	for za0002 := range z.Subdirectories {
+		o, err = z.Subdirectories[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Subdirectories", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.TooMany)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WritersReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epochs")
+			return
+		}
+		if zb0002 > z1295aec7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Epochs) >= int(zb0002) {
+			z.Epochs = (z.Epochs)[:zb0002]
+		} else {
+			z.Epochs = make([]paddock.Epoch, zb0002)
+		}
+		for za0001 := range z.Epochs {
+			bts, err = z.Epochs[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Epochs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Subdirectories")
+			return
+		}
+		if zb0003 > z1295aec7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Subdirectories) >= int(zb0003) {
+			z.Subdirectories = (z.Subdirectories)[:zb0003]
+		} else {
+			z.Subdirectories = make([]paddock.Inode, zb0003)
+		}
+		for za0002 := range z.Subdirectories {
+			bts, err = z.Subdirectories[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Subdirectories", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TooMany, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TooMany")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WritersReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Epochs {
+		s += z.Epochs[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Subdirectories {
+		s += z.Subdirectories[za0002].Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *WritersRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o, err = z.Dir.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Dir")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WritersRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Dir.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dir")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *WritersRequest) Msgsize() (s int) {
+	s = 1 + z.Dir.Msgsize()
 	return
 }

@@ -13,7 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:1048576
 //msgp:vartuple JoinRequest JoinReply RenewRequest RenewReply LeaveRequest FenceRequest FenceReply EpochsReply EpochStatus CensusRequest CensusReply
-//msgp:vartuple HeldRequest HeldReply ReleaseRequest RenewForRequest LeaveReply
+//msgp:vartuple HailRequest HailReply HeldRequest HeldReply ReleaseRequest RenewForRequest LeaveReply
 
 // These calls go to the leader of the control partition. All are safe to repeat.
 var (
@@ -32,6 +32,8 @@ var (
 	// Census says which inodes are open anywhere. It returns once every epoch has
 	// either reported what it holds, later than this call began, or been fenced.
 	Census = wire.Method[CensusRequest, CensusReply]{ID: 305, Name: "Census", Roles: paddock.RoleAdmin | paddock.RoleServer}
+	// Hail returns when the leader wants to know whether the caller lives, or after a lease. The next call is the answer.
+	Hail = wire.Method[HailRequest, HailReply]{ID: 312, Name: "Hail", Roles: paddock.AnyRole}
 	// Held says that the mount of a fenced epoch still runs, and asks whether it may rejoin.
 	Held = wire.Method[HeldRequest, HeldReply]{ID: 310, Name: "Held", Roles: paddock.AnyRole}
 	// Release lets held mounts rejoin. It lasts only while they keep calling Held, and the leader stays.
@@ -126,6 +128,15 @@ type RenewReply struct {
 	OwnerRoll uint64
 }
 
+// A HailRequest repeats the last reply's roll.
+type HailRequest struct {
+	Epoch       paddock.Epoch
+	Nonce, Roll uint64
+}
+
+// A HailReply has a roll, as a RenewReply does.
+type HailReply struct{ Roll uint64 }
+
 // A HeldRequest has the mount's name, since the record of its epoch is not kept for long.
 type HeldRequest struct {
 	Epoch paddock.Epoch
@@ -210,8 +221,10 @@ type CensusRequest struct {
 	NewOwner bool
 	// Of, unless it is 0, is the only epoch that must answer or be fenced. Nothing is then listed.
 	Of paddock.Epoch
-	// Silent asks only which epochs are silent or being fenced. That is answered at once.
+	// Silent asks only which epochs are being fenced, or do not answer a hail at once.
 	Silent bool
+	// Hail lets Of answer at once. Otherwise it does so with its renewals, and has that long to report what it has just closed.
+	Hail bool
 }
 
 // A CensusReply lists those that are open.

@@ -33,9 +33,9 @@ type Handle struct {
 	ahead  readAhead
 	heard  uint64      // of the mount's losses, whose mutex guards it
 	wrote  atomic.Bool // or truncated
-	// unfinished says that it has created, truncated or written the file since its last close or the file's last sync.
-	// keepsMap says that a map which was made through it may be left. Both are guarded by file.mu.
-	unfinished, keepsMap bool
+	// unfinished says that it has created, truncated or written the file since the file's last sync.
+	// mayStore says that a map which is made through it may store without a request. Both are guarded by file.mu.
+	unfinished, mayStore bool
 	// writesProgram says that it is counted in draft.programWriters.
 	writesProgram atomic.Bool
 	// metLock says that its latest question about an exclusive lock, or try for one, found another in the way.
@@ -327,14 +327,15 @@ func (h *Handle) publish(ctx context.Context, ofReader func(*file, context.Conte
 	return err
 }
 
-// Flush publishes if the handle can write, and otherwise does nothing. It is what close(2) does, so
+// Flush publishes if the handle can write, and otherwise does nothing. It is what the last close(2) does, so
 // if it is given up, the writes are published later only if they cannot overwrite another node's.
 func (h *Handle) Flush(ctx context.Context) error {
-	h.Closes(func() bool { return true })
+	h.noteFinished()
 	return h.FlushFor(ctx, func() Closer { return Listens })
 }
 
-// FlushFor is Flush for a caller that may never get the error, as when it is exiting. A loss is then kept for the next Sync.
+// FlushFor is Flush for a close that need not be the last, so the file counts as being written until Release.
+// Its caller may never get the error, as when it is exiting. A loss is then kept for the next Sync.
 func (h *Handle) FlushFor(ctx context.Context, closer func() Closer) error {
 	if h.draft == nil {
 		return nil

@@ -18,8 +18,9 @@ import (
 //	A write returns unpublished, and the kernel gets a page that can be stored to, only while the file has an intent of this epoch.
 //
 // A create or a truncation stores the intent at no cost. Otherwise the write waits for one commit. The intent is removed
-// once all is published, and each handle that has created, truncated or written the file, or could store to it, has been closed, or the file synced.
-// Usually the publication of that close or sync takes the removal along. A draft that drops writes first reports its loss.
+// once all is published, and each handle that has created, truncated or written the file, has been released, or the file synced.
+// A store makes no request that could bring it back, so no sync removes it while a handle is left that could map the kernel's pages.
+// The publication of a sync takes the removal along. A draft that drops writes first reports its loss.
 // fs/namespace/intent.go has what the servers make of it.
 
 // reportPatience is how long a close or a sync waits for the servers to hear of it. Its own outcome is known, so no outage may change that.
@@ -29,8 +30,6 @@ const reportPatience = time.Second
 type intent struct {
 	// stored says that the servers have it, and that nothing is on its way to remove it. mayBeStored is false only if they have not.
 	stored, mayBeStored bool
-	// forStores says that the kernel has had pages which a map could store to.
-	forStores bool
 	// calls counts the writes and truncations that rely on it, and have yet to end. storing counts those that are sending it.
 	calls, storing int
 	// reported closes once the draft's latest report has its answer.
@@ -39,7 +38,7 @@ type intent struct {
 
 // needsIntent reports whether the intent must outlast a commit of that many pieces. It needs file.mu.
 func (d *draft) needsIntent(pieces int) bool {
-	return d.err == nil && (d.intent.calls > 0 || pieces < len(d.pieces) || slices.ContainsFunc(d.handles, func(h *Handle) bool { return h.unfinished }))
+	return d.err == nil && (d.intent.calls > 0 || pieces < len(d.pieces) || slices.ContainsFunc(d.handles, func(h *Handle) bool { return h.unfinished || h.mayStore }))
 }
 
 // holdIntent keeps the intent from being removed, until end has been called and the handle has finished.
@@ -147,16 +146,6 @@ func (f *file) openedBy(thread uint32, under *life) *Handle {
 	return nil
 }
 
-// Closes must come before the FlushFor of each close. If isLast says no, the file counts as being written until Release.
-func (h *Handle) Closes(isLast func() bool) {
-	h.file.mu.Lock()
-	unfinished := h.unfinished && h.draft.failure() == nil
-	h.file.mu.Unlock()
-	if unfinished && isLast() {
-		h.noteFinished()
-	}
-}
-
 // IntendStores must come before the kernel gets pages of the file. A store makes no request, so if those may be stored to,
 // each handle that could map them for that counts as having written.
 func (h *Handle) IntendStores(ctx context.Context, mayBeStoredTo func() bool) error {
@@ -171,9 +160,8 @@ func (h *Handle) IntendStores(ctx context.Context, mayBeStoredTo func() bool) er
 		return nil
 	}
 	f.mu.Lock()
-	d.intent.forStores = true
 	for _, storer := range storers {
-		storer.unfinished, storer.keepsMap = true, true
+		storer.mayStore = true
 	}
 	f.mu.Unlock()
 	stored, end := storers[0].holdIntent()
@@ -187,31 +175,17 @@ func (h *Handle) IntendStores(ctx context.Context, mayBeStoredTo func() bool) er
 	return nil
 }
 
-// MayHaveBeenStoredTo reports whether IntendStores has found pages that may be stored to.
-func (h *Handle) MayHaveBeenStoredTo() bool {
-	h.file.mu.Lock()
-	defer h.file.mu.Unlock()
-	return h.file.draft != nil && h.file.draft.intent.forStores
-}
-
-// KeepsMap says whether a map that was made through the handle may be left. No Sync then finishes the handle.
-func (h *Handle) KeepsMap(keeps bool) {
-	h.file.mu.Lock()
-	defer h.file.mu.Unlock()
-	h.keepsMap = keeps
-}
-
 func (h *Handle) noteFinished() {
 	h.file.mu.Lock()
 	defer h.file.mu.Unlock()
-	h.unfinished = false
+	h.unfinished, h.mayStore = false, false
 }
 
 // sync is flush for fsync(2), which finishes every handle's writes so far.
 func (d *draft) sync(ctx context.Context) error {
 	d.file.mu.Lock()
 	for _, h := range d.handles {
-		h.unfinished = h.unfinished && h.keepsMap
+		h.unfinished = false
 	}
 	d.file.mu.Unlock()
 	return d.finish(ctx)

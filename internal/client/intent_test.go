@@ -63,7 +63,6 @@ func TestAFileReplacesAnotherOnlyIfItsWriterFinishedOrLives(t *testing.T) {
 		}, syscall.EIO},
 		"it dies after a child's close": {func(b bench, h *client.Handle) {
 			write(b, h)
-			h.Closes(func() bool { return false })
 			b.Must(h.FlushFor(b.Context(), func() client.Closer { return client.GoesOn }))
 			crashLater(b)
 		}, syscall.EIO},
@@ -101,6 +100,20 @@ func TestAFileReplacesAnotherOnlyIfItsWriterFinishedOrLives(t *testing.T) {
 			b.Must(h.IntendStores(b.Context(), func() bool { return true }))
 			b.Must(h.Flush(b.Context()))
 			b.client.Abandon()
+		}, 0},
+		"it dies after a sync, and could map its pages": {func(b bench, h *client.Handle) {
+			b.Must(h.Close(b.Context()))
+			h = b.create("f", os.O_RDWR)
+			h.WritesThroughPages()
+			write(b, h)
+			b.Must(h.Sync(b.Context()))
+			crashLater(b)
+		}, syscall.EIO},
+		"it dies after the release that follows a close": {func(b bench, h *client.Handle) {
+			write(b, h)
+			b.Must(h.FlushFor(b.Context(), func() client.Closer { return client.Listens }))
+			h.Release()
+			crashLater(b)
 		}, 0},
 		"it maps a finished file for reading and dies": {func(b bench, h *client.Handle) {
 			b.Must(h.Close(b.Context()))
@@ -183,6 +196,28 @@ func TestADirectoryWaitsOnlyForASilentMountThatIsWritingBeneathIt(t *testing.T) 
 		b.expectErrno("the rename before the fence", other.Rename("shot", "next", 0), syscall.EIO)
 		renameAtOnce("shot", "next")
 	})
+}
+
+// The mount closes no connection, and no renewal of it is late. A large tree is not searched, and takes another way.
+func TestADirectoryWaitsForAWriterThatHasJustVanished(t *testing.T) {
+	for _, subdirectories := range []int{1, 100} {
+		run(t, func(b bench) {
+			other := b.Mounts[1]
+			b.Must(other.Mkdir("new"))
+			for n := range subdirectories {
+				b.Must(other.Mkdir(fmt.Sprint("new/", n)))
+			}
+			b.Must(b.create("f", os.O_WRONLY).WriteAt(b.Context(), []byte("new"), 0))
+			b.Must(other.Rename("f", "new/0/f", 0))
+			began := time.Now()
+			if b.Must(other.Rename("new", "shot", 0)); time.Since(began) > 500*time.Millisecond {
+				t.Errorf("beside a living writer the rename took %v of simulated time", time.Since(began))
+			}
+			b.Net.Isolate("mount1")
+			b.expectErrno("the rename", other.Rename("shot", "next", 0), syscall.EIO)
+			b.Must(other.Rename("shot", "next", 0))
+		})
+	}
 }
 
 func TestOnlyTheThreadThatWasRefusedAMoveIsRefusedACopy(t *testing.T) {

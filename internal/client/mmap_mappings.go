@@ -23,6 +23,7 @@ func (h *Handle) WritesThroughPages() {
 	f := h.file
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	h.mayStore = h.flags&syscall.O_ACCMODE == syscall.O_RDWR
 	if h.draft != nil && !slices.Contains(f.mappable, h) {
 		f.mappable = append(f.mappable, h)
 	}

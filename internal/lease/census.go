@@ -23,10 +23,7 @@ func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.Cen
 	if err := t.catchUp(ctx); err != nil {
 		return nil, err
 	}
-	if request.Silent {
-		return &api.CensusReply{Silent: t.silent()}, nil
-	}
-	if request.Of == 0 && !wait.Until(ctx, t.began.Add(heldSilence)) {
+	if request.Of == 0 && !request.Silent && !wait.Until(ctx, t.began.Add(heldSilence)) {
 		return nil, ctx.Err()
 	}
 	t.mu.Lock()
@@ -35,8 +32,11 @@ func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.Cen
 	}
 	roll, newest := t.roll, t.newest
 	t.mu.Unlock()
+	if request.Silent {
+		return &api.CensusReply{Silent: t.silent(ctx, roll)}, nil
+	}
 	if request.Of != 0 {
-		return &api.CensusReply{}, t.awaitAnswer(ctx, request.Of, roll)
+		return &api.CensusReply{}, t.awaitAnswer(ctx, request.Of, roll, request.Hail)
 	}
 	for heldUntil := time.Now().Add(heldSilence); ; {
 		open, again := t.count(request.Partition, roll, newest, heldUntil)
@@ -45,22 +45,6 @@ func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.Cen
 		}
 		if err := t.await(ctx, again); err != nil {
 			return nil, err
-		}
-	}
-}
-
-// awaitAnswer returns once the epoch has answered the roll, or is no more.
-func (t *term) awaitAnswer(ctx context.Context, e paddock.Epoch, roll uint64) error {
-	for {
-		t.mu.Lock()
-		tenant, again := t.tenants[e], t.ticked
-		done := tenant == nil || max(tenant.roll, tenant.partial.roll) >= roll
-		t.mu.Unlock()
-		if done {
-			return nil
-		}
-		if err := t.await(ctx, again); err != nil {
-			return err
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (t *term) meet(ctx context.Context, e paddock.Epoch, roundTrip time.Duratio
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if tenant.connection = wire.Lasting(ctx); roundTrip >= closeCall {
+	if roundTrip >= closeCall {
 		tenant.roundTrip = roundTrip
 	}
 }

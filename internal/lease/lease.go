@@ -115,6 +115,7 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	l.noteSpace(reply.Room, reply.Cramped)
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	go l.keepAlive()
+	go l.answerHails()
 	return l, nil
 }
 

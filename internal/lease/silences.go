@@ -14,21 +14,7 @@ const (
 	// mostQuarters leaves every holder a quarter of a lease in which to find a new leader.
 	mostQuarters = 3
 	notesAtOnce  = 1000
-	lateTicks    = ticksPerLease / renewalsPerLease * 3 / 2
 )
-
-// silent returns the epochs that are being fenced, whose renewal is half a period late, or that have no connection on which they were heard.
-func (t *term) silent() (epochs []paddock.Epoch) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for e, tenant := range t.tenants {
-		if tenant.ending || tenant.silentTicks > lateTicks || tenant.connection == nil || tenant.connection.Err() != nil {
-			epochs = append(epochs, e)
-		}
-	}
-	slices.Sort(epochs)
-	return epochs
-}
 
 // noteSilences stores how long each epoch has been silent, so that a change of leader
 // does not start a dead mount's lease again. It costs the election and a quarter of a lease at most.

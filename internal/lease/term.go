@@ -11,7 +11,6 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
-	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 // ticksPerLease is how finely silence is measured.
@@ -55,9 +54,9 @@ type tenant struct {
 	nonce        uint64
 	lease        time.Duration // that it renews in time for, which may be longer than the keeper's
 	silentTicks  int
-	connection   context.Context // that brought its join or its last renewal to this leader
-	noted        uint8           // the SilentQuarters that are in its record, or on their way there
-	roll         uint64          // of the report that listed open
+	hails        hails
+	noted        uint8  // the SilentQuarters that are in its record, or on their way there
+	roll         uint64 // of the report that listed open
 	open         []paddock.Inode
 	partial      partialReport
 	sealThrough  paddock.Token
@@ -218,7 +217,7 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	tenant.silentTicks, tenant.roundTrip, tenant.connection = 0, request.RoundTrip, wire.Lasting(ctx)
+	tenant.silentTicks, tenant.roundTrip = 0, request.RoundTrip
 	if err := t.checkLead(); err != nil {
 		return nil, err
 	}

@@ -59,6 +59,7 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.Extents.Handle(server, f.extents)
 	api.List.Handle(server, f.list)
 	api.Beneath.Handle(server, f.beneath)
+	api.Writers.Handle(server, f.writers)
 	api.HasRoom.Handle(server, f.hasRoom)
 
 	api.Clock.Handle(server, readClock)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,9 @@ const (
 	firstWriterPause = 2 * time.Millisecond
 	// intentsPerStep bounds the files that one transaction of a fence lists as incomplete.
 	intentsPerStep = 64
+	// A tree is searched for writers if it has at most maxSearched directories, and that takes no longer than searchPatience.
+	maxSearched    = 64
+	searchPatience = 100 * time.Millisecond
 )
 
 func (f *files) setIntent(ctx context.Context, r *api.SetIntentRequest) (*wire.Empty, error) {
@@ -57,7 +61,7 @@ func breakIntents(ctx context.Context, db kv.DB, p paddock.Partition, e paddock.
 	}
 }
 
-// pastWriters repeats a rename or a link until each writer of its file has closed that, answered a census, or been fenced.
+// pastWriters repeats a rename or a link until each writer of its file has closed that, answered a hail, or been fenced.
 func pastWriters[Reply any](ctx context.Context, f *files, caller paddock.Epoch, try func(namespace.Heard) (*Reply, error)) (*Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -71,7 +75,7 @@ func pastWriters[Reply any](ctx context.Context, f *files, caller paddock.Epoch,
 			return reply, err
 		}
 		if len(file.Writers) == 0 {
-			if err := f.hearSilentWriters(ctx, file.Inode, caller); err != nil {
+			if err := f.hearWritersBeneath(ctx, file.Inode, caller); err != nil {
 				return nil, err
 			}
 			heard.Dirs = append(heard.Dirs, file.Inode)
@@ -92,7 +96,48 @@ func pastWriters[Reply any](ctx context.Context, f *files, caller paddock.Epoch,
 	}
 }
 
-// hearSilentWriters waits for each silent epoch that is writing beneath dir. If that ends in its fence, dir then lists its files.
+// hearWritersBeneath waits for each epoch that is writing beneath dir. If that ends in its fence, dir then lists its files.
+func (f *files) hearWritersBeneath(ctx context.Context, dir paddock.Inode, caller paddock.Epoch) error {
+	writers, ok := f.searchForWriters(ctx, dir)
+	if !ok {
+		return f.hearSilentWriters(ctx, dir, caller)
+	}
+	return f.hearWriters(ctx, namespace.WritersError{Inode: dir, Writers: slices.DeleteFunc(writers, func(e paddock.Epoch) bool { return e == caller })})
+}
+
+// searchForWriters costs what a small tree holds, and fails for any other.
+func (f *files) searchForWriters(ctx context.Context, dir paddock.Inode) (writers []paddock.Epoch, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, searchPatience)
+	defer cancel()
+	for level, left := []paddock.Inode{dir}, maxSearched; len(level) > 0; {
+		if left -= len(level); left < 0 {
+			return nil, false
+		}
+		var questions sync.WaitGroup
+		replies := make([]*api.WritersReply, len(level))
+		for i, dir := range level {
+			questions.Go(func() {
+				replies[i], _ = route.Call(ctx, f.store.Router(), dir.Partition(), api.Writers, &api.WritersRequest{Dir: dir}) // nil will do
+			})
+		}
+		questions.Wait()
+		level = nil
+		for _, reply := range replies {
+			if reply == nil || reply.TooMany {
+				return nil, false
+			}
+			writers, level = append(writers, reply.Epochs...), append(level, reply.Subdirectories...)
+		}
+	}
+	slices.Sort(writers)
+	return slices.Compact(writers), true
+}
+
+func (f *files) writers(ctx context.Context, r *api.WritersRequest) (*api.WritersReply, error) {
+	return view(ctx, f, r.Dir.Partition(), api.Caller{}, func(c *namespace.Call) (*api.WritersReply, error) { return c.Writers(r) })
+}
+
+// hearSilentWriters costs a call to each mount, and reads nothing of dir's tree. It follows up to the root only the files of those that do not answer.
 func (f *files) hearSilentWriters(ctx context.Context, dir paddock.Inode, caller paddock.Epoch) error {
 	census, err := route.Call(ctx, f.store.Router(), paddock.Control, api.Census, &api.CensusRequest{Silent: true})
 	if err != nil {
@@ -125,7 +170,7 @@ func (f *files) hearWriters(ctx context.Context, file namespace.WritersError) er
 	questions, ctx := errgroup.WithContext(ctx)
 	for _, writer := range file.Writers {
 		questions.Go(func() error {
-			_, err := route.Call(ctx, f.store.Router(), paddock.Control, api.Census, &api.CensusRequest{Partition: file.Inode.Partition(), Of: writer})
+			_, err := route.Call(ctx, f.store.Router(), paddock.Control, api.Census, &api.CensusRequest{Partition: file.Inode.Partition(), Of: writer, Hail: true})
 			return err
 		})
 	}

@@ -23,7 +23,6 @@
 //	write_appends.go    whether it is an append
 //	write_rollbacks.go  whether a truncation is a program's, or the kernel's own after a failed write
 //	write_starts.go     which of the kernel's sizes its call may have gone by
-//	write_intent.go     whether a close or a sync ends the writing of its file
 //	signals.go          whether an interrupt is meant to stop the caller
 //	perm_setuid.go      whether its caller may leave a file setuid
 //	perm_gateway.go     whether it is from an NFS server that reads no ACL

@@ -14,10 +14,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock/internal/mount/dentry"
 	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 	"github.com/paddockfs/paddock/internal/mount/proc"
-	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // Reading rejoinAttribute asks the mount to rejoin. Its value says why that failed, and is empty if it did not.
@@ -30,11 +28,8 @@ const rejoinAttribute = "system.paddock.rejoin"
 // rejoinPatience bounds the wait for the calls from before the fence.
 const rejoinPatience = time.Minute
 
-// drainPatience ends a drain whose calls the census can tell from new ones. On a quiet mount it is over by then.
-const drainPatience = time.Second
-
-// otherMountsPatience is how long another FUSE mount is watched for a moment in which it owes no answer.
-const otherMountsPatience = 200 * time.Millisecond
+// sightingsPatience is how long a rejoin waits for the threads that are running to show where they are.
+const sightingsPatience = time.Second
 
 // ErrNotMounted is what Rejoin says of any other path.
 var ErrNotMounted = errors.New("not the mount point of a Paddock filesystem")
@@ -103,29 +98,15 @@ func (fs *filesystem) rejoin(r *request, asked time.Duration, into []byte) (uint
 }
 
 // drain returns once each call that was under way has ended, or is known to inOldCall.
-//
-// To wait them out takes hundreds of answers in turn, which is minutes if the servers are slow. That is needed only beside a caller whose call cannot be read.
 func (fs *filesystem) drain(ctx context.Context) error {
 	census := proc.TakeCensus()
 	fs.census.Swap(census).Close()
-	census.Watch()
-	others := proc.FindBusyConnections(fs.number)
 	if err := fs.device.AwaitAnswers(ctx); err != nil {
 		return err
 	}
-	// A call that another mount has let go by now is met by the rounds that follow.
-	for began := time.Now(); others.LookAgain() && time.Since(began) < otherMountsPatience; {
-		time.Sleep(otherMountsPatience / 100)
-	}
-	draining, enough := context.WithCancel(ctx)
-	defer enough()
-	go func() {
-		defer enough()
-		for wait.For(draining, drainPatience) && !census.SeesAll() {
-		}
-	}()
-	_ = fs.device.Drain(draining, dentry.IsDir) // fails only if it is cut short
-	census.Suspect(others)
+	briefly, cancel := context.WithTimeout(ctx, sightingsPatience)
+	defer cancel()
+	census.AwaitSightings(briefly)
 	fs.takers.noteFence()
 	return cmp.Or(ctx.Err(), fs.retireLostFiles(ctx))
 }

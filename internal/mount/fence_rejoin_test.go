@@ -15,19 +15,11 @@ import (
 
 	"github.com/paddockfs/paddock/internal/lab/clustertest"
 	"github.com/paddockfs/paddock/internal/mount"
-	"github.com/paddockfs/paddock/internal/mount/proc"
 )
-
-func needsACensus(t *testing.T) {
-	if proc.TakeCensus().IsPartial() {
-		t.Skip("it needs to see every thread")
-	}
-}
 
 // The call is held up for as long as we like, by a link on another mount that is paused.
 func TestACallFromBeforeAFenceFailsHoweverLongItIsHeldUp(t *testing.T) {
 	t.Parallel()
-	needsACensus(t)
 	c := smallCluster(t)
 	put(t, c.Mount(1), "frame", []byte("good"))
 	must(t, os.Symlink(c.Mount(1), c.Mount(2, "detour")))
@@ -53,7 +45,6 @@ func TestACallFromBeforeAFenceFailsHoweverLongItIsHeldUp(t *testing.T) {
 
 func TestSlowLookUpsKeepNoMountFromRejoining(t *testing.T) {
 	t.Parallel()
-	needsACensus(t)
 	c, place := smallCluster(t), t.TempDir()
 	var delay atomic.Int64
 	meta := c.Node("meta1").Addr

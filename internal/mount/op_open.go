@@ -30,7 +30,6 @@ type openFile struct {
 
 	openedAt  time.Time
 	opener    proc.Thread
-	moment    proc.Moment  // of the open, if that is for writing
 	noted     bool         // by noteOpeners
 	passedOn  atomic.Bool  // another process has loaded pages through it
 	searches  atomic.Int32 // see page_storers.go
@@ -145,9 +144,6 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	}
 	if f.reads {
 		fs.follow(f.record)
-	}
-	if mode != syscall.O_RDONLY {
-		f.moment = proc.Now()
 	}
 	if f.stores && !f.direct && out.OpenFlags&fuse.FOPEN_KEEP_CACHE != 0 { // a map of these pages would make no request
 		if err := f.IntendStores(r.ctx, func() bool { return true }); err != nil {

@@ -9,6 +9,7 @@ import (
 )
 
 // Flush is close(2), of any of the descriptors that share the handle. Another thread may be in the middle of a write.
+// Only the RELEASE that follows the last says that none is left, so the file counts as being written until then (client/intent.go).
 func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	if in.Fh == 0 || fs.visitors.of(&in.InHeader) != nil {
 		return fuse.OK // a visitor's
@@ -31,7 +32,6 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		err = f.record.TakeStores(r.ctx, 0, math.MaxInt64)
 	}
 	f.record.Flush()
-	f.Closes(func() bool { return r.isLastClose(f) })
 	return r.endChange(cmp.Or(err, f.FlushFor(r.ctx, r.closer), f.DropLocks(r.ctx, in.LockOwner)))
 }
 
@@ -47,6 +47,5 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	fs.between(r.inode, 0) // the kernel holds the inode's lock
 	f.record.Locked()
 	fs.handBack(&r, f, true)
-	fs.noteMaps(f)
 	return r.endChange(cmp.Or(f.record.TakeStores(r.ctx, 0, math.MaxInt64), f.Sync(r.ctx)))
 }

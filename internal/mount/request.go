@@ -29,7 +29,6 @@ type request struct {
 
 func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) request {
 	caller := proc.Thread(header.Pid)
-	fs.census.Load().Heard(caller)
 	if !fusedev.MayFollowStep(header) {
 		fs.trails.Leave(caller)
 	}
@@ -82,13 +81,12 @@ func (r *request) end(err error) fuse.Status {
 // endChange never says EINTR, which would promise that nothing has happened.
 func (r *request) endChange(err error) fuse.Status {
 	r.ctx.stop()
-	r.fs.census.Load().Heard(r.thread())
 	errno := paddock.Errno(err)
 	switch errno {
 	case syscall.EIO:
 		r.fs.log.Warn("a call failed", "inode", r.inode, "error", err)
 	case syscall.EROFS:
-		r.fs.census.Load().Ended(r.thread())
+		r.fs.census.Load().Refused(r.thread())
 	case syscall.ESTALE:
 		r.fs.retries.spend(r.thread())
 	}

@@ -106,16 +106,28 @@ To rename a file that another node is writing waits for that node's next renewal
 
 The code did not shrink as the design review hoped. The mount's own judge, its second queue and one call went. The fence's step, the check of fsck and the rules about closes came.
 
+## The third version: no guess
+
+The second version left three ways for half a file to take a final name. Each was a guess that chose between a right answer and a wrong one. The tables above are of that version.
+
+| Guess | Now | Cost |
+|---|---|---|
+| A close is the last if `/proc` shows no copy. A descriptor in a socket, an older process or an io_uring is not seen, and nothing shows a file's count of references. | Only RELEASE or a sync ends an intent. The look is deleted, with `proc/writers.go`. | A mount that dies within a commit of a last close leaves a whole file refused: `closed-empty-file-is-moved` fails again, 5 of 5. The two cannot be told apart, and an error is the better of them. |
+| A sync ends it if the opener has no map. | No sync ends it while a handle is open that could store without a request. | A file that was mapped, unmapped and synced, and is still open when its node dies, is refused. Before Linux 6.6, any that is open `O_RDWR`. |
+| A mount lives if its connection is open and no renewal is late. | Each writer beneath the directory must answer after the rename came. | One call to the leader of each directory of a small tree. A large one hails every mount. |
+
+To wait for renewals would have made every such rename take 2 s. So a mount leaves one call with the keeper of leases, and the answer to that is a *hail* (`lease/hail.go`).
+The rename of a file that another node is writing gains too: one round trip, for 2 s.
+
+A tree of at most 64 directories is searched, each at its leader. For any other every mount is hailed, and only the files of those that have not answered in 50 ms are followed to the root, as before.
+Both timers choose between two exact ways. To follow every open file of the farm was rejected: it costs a few calls between servers for each.
+
 ## What is left
 
 | Hole | Case |
 |---|---|
-| A directory that is renamed after its writer's node has stopped dead, and before a renewal is late, is not refused. | `frozen-mounts-directory-waits-for-the-fence` |
-| Before Linux 6.6, a map that is made after an `fsync`, of pages that the kernel has already, stores no intent. Neither the map nor a store makes a request. To close it, no `fsync` could finish a file with `O_RDWR`, or each would have to drop the file's pages. | `killed-mounts-file-replaces-nothing-after-a-late-map` |
-| A descriptor that is in a socket, in an older process or registered with io_uring is not seen at its opener's close. The file is unmarked until the next write, and no accepted write is lost. Only RELEASE alone would be exact. | `killed-mounts-file-replaces-nothing-after-a-sent-descriptor` |
-| A sync looks for maps only in the opener's process. It misses a child's map of pages that the opener loaded, once the opener has unmapped them. By reading. | |
 | A file that a living node is writing can be renamed, as POSIX demands, and that node may then die. A loss that its mount cannot yet report is not seen elsewhere. | |
-| If a mount dies between a close that was not plainly the last and its RELEASE, a whole file is refused. | |
+| If a mount dies between a last close and the commit that follows its RELEASE, a whole file is refused. | `closed-empty-file-is-moved` |
 | A directory forgets rows for files that have gone only when it is renamed, or two at each new row. | |
 
 ## The errors after a rejoin
@@ -131,3 +143,5 @@ Reading `proc/census.go` gave a cause for the first. `/proc` does not say whethe
 One cure was tried, in "Take a thread that was interrupted in its own code for outside any call": a thread whose stack begins with an interrupt is in no call. None of the 8 opens then failed.
 But `TestACallFromBeforeAFenceFailsHoweverSoonTheMountRejoins` failed in its only run with that, at a load average of about 270: an `unlink` from before the fence removed a later frame.
 Whether the cure caused that is unknown. The rule that a thread which has run for 5 ms has left the kernel may have. The cure was taken out, since a false error is better than a loss.
+
+The census has since been [made exact](calls-across-a-fence.md).

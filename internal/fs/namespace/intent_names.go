@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 )
@@ -26,7 +27,7 @@ func (n Notice) Error() string { return n.Errno.Error() }
 func (n Notice) Unwrap() error { return n.Errno }
 
 // A WritersError says that a rename or a link must wait to hear whether these writers of its file still live.
-// For a directory it names none: those are the silent epochs of which WritesBeneath is true.
+// For a directory it names none: those are the epochs that are writing beneath it.
 type WritersError struct {
 	Inode   paddock.Inode
 	Writers []paddock.Epoch
@@ -38,8 +39,24 @@ func (WritersError) Error() string { return "the file's writers have yet to clos
 type Heard struct {
 	// Writers have lived since the call came, or been fenced.
 	Writers []paddock.Epoch
-	// Dirs have had no silent writer beneath them since then.
+	// Dirs have had no other writers beneath them since then.
 	Dirs []paddock.Inode
+}
+
+// Writers says who is writing the files that a small directory names.
+func (c *Call) Writers(r *api.WritersRequest) (*api.WritersReply, error) {
+	rows := schema.Scan[schema.Entry](c.Tx, schema.Entries.Of(r.Dir), entriesPerReply)
+	reply := &api.WritersReply{TooMany: len(rows) == entriesPerReply}
+	for i := 0; i < len(rows) && !reply.TooMany; i++ {
+		if entry := rows[i].Record; entry.Type == syscall.S_IFDIR {
+			reply.Subdirectories = append(reply.Subdirectories, entry.Inode)
+		} else if file, err := loadFile(c.Tx, entry.Inode); err == nil {
+			for _, intent := range file.writingIntents() {
+				reply.Epochs = append(reply.Epochs, intent.Epoch)
+			}
+		}
+	}
+	return reply, nil
 }
 
 // WritesBeneath reports whether the epoch is writing a file of partition p that lies beneath dir. It reads nothing else of dir's tree.
@@ -88,7 +105,7 @@ func (c *Call) checkComplete(replaces bool, nodes ...node) error {
 }
 
 // hearWriters fails unless each other epoch that is writing the file has lived since the call came, or has been fenced.
-// Beneath a directory that is asked only of the silent ones, since nothing lists a directory's writers before their fences.
+// Nothing lists a directory's writers before their fences, so the caller must look for those.
 func (c *Call) hearWriters(file node) error {
 	if file.IsDir() && c.Epoch != 0 && !slices.Contains(c.Heard.Dirs, file.id) {
 		return WritersError{Inode: file.id}

@@ -110,8 +110,7 @@ type Device struct {
 	workers sync.WaitGroup
 
 	inHand     inHand
-	writeBacks inHand                // which numbers every request alike
-	draining   atomic.Pointer[drain] // nil unless Drain is running
+	writeBacks inHand // which numbers every request alike
 
 	guard    guard
 	tripwire *tripwire // may be nil
@@ -245,7 +244,7 @@ func (d *Device) dispatch(r request) {
 		d.retrievals.deliver(r)
 		return
 	}
-	r.serial = d.inHand.add(new(r.countsAs()), d.isPlainRead(r))
+	r.serial = d.inHand.add(r.header(), d.isPlainRead(r))
 	d.writeBacks.add(r.header(), !r.isWriteBack())
 	select {
 	case d.work <- r:
@@ -322,9 +321,6 @@ func (d *Device) answer(r request, reply []byte) {
 	}
 	if n == 0 {
 		return // it wants no reply
-	}
-	if dr := d.draining.Load(); dr != nil {
-		dr.note(r.header(), syscall.Errno(-(*fuse.OutHeader)(unsafe.Pointer(&reply[0])).Status))
 	}
 	// This fails only if the request was withdrawn or the mount is gone.
 	d.raw.Control(func(fd uintptr) { rawio.Call(syscall.SYS_WRITE, fd, reply[:n]) })

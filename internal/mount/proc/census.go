@@ -3,73 +3,234 @@ package proc
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
-	// A thread that has run for this long without a request has left the kernel, which takes far less to bring a call
-	// to its next request or lock. It is given longer once it has been seen in a call, since that may be shedding a cache.
-	unseenRunsFor = 5 * time.Millisecond
-	seenRunsFor   = time.Second
 	// A thread is looked at again after firstPause, or an eighth of the time for which it has been watched.
 	firstPause = 2 * time.Millisecond
-	// acquittalPause is between two looks at the mounts that may be holding threads up.
-	acquittalPause = 100 * time.Millisecond
 	// sleepPatience is how long the caller of a request may take to fall asleep.
 	sleepPatience = 10 * time.Second
+	// tick is the unit of a thread's time of birth, on every architecture.
+	tick = 10 * time.Millisecond
+	// maxYounger bounds the threads that are remembered as born after the census.
+	maxYounger = 1 << 12
 )
 
-// A Census knows which threads are still in the system call that they were in when it was taken. The nil Census has none.
+// A Census knows which threads may still be in the system call that they were in when it was taken. The nil Census has none.
 //
-// It has every thread of the mount's PID namespace that was not plainly idle, since one that waits for a lock in the kernel does not
-// say whose. A call is known by its number, its arguments and its place in the program, as they are first seen.
-// If that is a later call, the old one is over, so the census errs only towards taking a call for old.
+// Every thread that was born by then counts, since one that waits for a lock in the kernel does not say whose, until it is proved to have left:
+//
+//   - It has ended, or sleeps where no call on a file does.
+//   - It is in another call than the first that it was seen in. A call is known by its number, its arguments and its place in the program.
+//   - A timer has interrupted it in its own code.
+//   - Its call has been refused.
+//
+// A worker, of io_uring or of the kernel, has no call to show and may have a queue of them. Only the first proof holds for it.
+// So whatever cannot be seen costs a thread a refused change, and never lets an old call through.
 type Census struct {
-	threads sync.Map // of *watched, by Thread
-	partial bool     // some callers are not among them
+	threads    sync.Map // of *watched, by Thread
+	bornBefore uint64   // in ticks
+	younger    *lru.Cache[Thread, struct{}]
 	// open ends with Close.
 	open  context.Context
 	close context.CancelFunc
 }
 
 type watched struct {
-	mu     sync.Mutex
-	call   []byte        // nil while it has only been seen to run
-	hadRun time.Duration // at its last request, or the first look
+	isWorker bool
 
-	heard atomic.Bool
-	// A thread is accounted for once its call can be read. If a security module hides it, or it works
-	// for io_uring and has no call to show, it must be seen in a sleep that is not for a lock, and never be heard from.
-	traced, dozed atomic.Bool
-	// suspected has such a thread taken to be in its old call, until it is known to have left. See Suspect.
-	// It has the thread's time of birth, since nothing watches for its end.
-	suspected atomic.Pointer[Process]
+	mu     sync.Mutex
+	latest sighting
+	call   []byte // nil while it has only been seen to run
+	timer  *userTimer
 }
 
-// TakeCensus lists the threads. Once Heard is being told of every request, call Watch.
+// A sighting says where a thread is, as to its old call.
+type sighting int
+
+const (
+	running sighting = iota // or it has yet to be looked at
+	inside
+	outside // for good
+)
+
+// TakeCensus follows each thread until its call is over, or until Close.
 func TakeCensus() *Census {
-	c := new(Census)
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // fails only for an unknown clock
+	c := &Census{bornBefore: uint64(time.Duration(uptime.Nano())/tick) + 1}
+	c.younger, _ = lru.New[Thread, struct{}](maxYounger) // fails only for a size below 1
 	c.open, c.close = context.WithCancel(context.Background())
-	c.partial = len(threadsOf("1")) == 0 // a security module may hide other processes
+	time.Sleep(tick) // so that those which are born in this tick are listed too
 	for _, process := range processes() {
 		for _, t := range threadsOf(process) {
-			if !t.isIdle() {
-				c.threads.Store(t, new(watched))
-			}
+			c.follow(t)
 		}
 	}
 	return c
+}
+
+func (c *Census) follow(t Thread) *watched {
+	const flags, ioWorker, kernelThread = 6, 0x10, 0x200000
+	w := &watched{latest: outside}
+	if !t.isIdle() {
+		w.latest, w.isWorker = running, t.statField(flags)&(ioWorker|kernelThread) != 0
+	}
+	if earlier, had := c.threads.LoadOrStore(t, w); had || w.hasLeft() {
+		return earlier.(*watched)
+	}
+	go func() { // a look blocks while its thread is in execve(2)
+		for began := time.Now(); w.look(t) != outside && wait.For(c.open, max(firstPause, time.Since(began)/8)); {
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.timer.stop()
+	}()
+	return w
+}
+
+// Close ends the watch.
+func (c *Census) Close() {
+	if c != nil {
+		c.close()
+	}
+}
+
+// AwaitSightings returns once each thread that was running has been seen in its own code or in a call, or ctx has ended.
+// One that is first seen in a later call has that taken for the old one.
+func (c *Census) AwaitSightings(ctx context.Context) {
+	for _, entry := range c.threads.Range {
+		for entry.(*watched).seen() == running && wait.For(ctx, firstPause) {
+		}
+	}
+}
+
+// Refused is told of a thread whose call is about to fail. Its next may look just the same.
+func (c *Census) Refused(t Thread) {
+	if c == nil {
+		return
+	}
+	if entry, ok := c.threads.Load(t); ok && !entry.(*watched).isWorker {
+		entry.(*watched).note(outside)
+	}
+}
+
+// InOldCall is asked of a thread that waits for our answer.
+func (c *Census) InOldCall(t Thread) bool {
+	w := c.find(t)
+	for began := time.Now(); w != nil; time.Sleep(time.Millisecond) {
+		if seen := w.look(t); seen != running || w.isWorker || time.Since(began) > sleepPatience {
+			return seen != outside
+		}
+	}
+	return false
+}
+
+// find returns nil for a thread that was born after the census. A listing of threads skips others when one ends, so an older one may be new to it.
+func (c *Census) find(t Thread) *watched {
+	if c == nil || t == 0 {
+		return nil
+	}
+	if entry, ok := c.threads.Load(t); ok {
+		return entry.(*watched)
+	}
+	if !c.younger.Contains(t) {
+		if Find(uint32(t)).Started < c.bornBefore {
+			return c.follow(t)
+		}
+		c.younger.Add(t, struct{}{})
+	}
+	return nil
+}
+
+func (w *watched) seen() sighting {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.latest
+}
+
+func (w *watched) hasLeft() bool { return w.seen() == outside }
+
+func (w *watched) note(seen sighting) sighting {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.latest != outside {
+		w.latest = seen
+	}
+	return w.latest
+}
+
+func (w *watched) look(t Thread) sighting {
+	switch {
+	case w.hasLeft():
+		return outside
+	case !w.isWorker:
+		text, err := os.ReadFile(t.path("syscall"))
+		return w.note(w.judge(t, text, err))
+	case t.isIdle() || t.dozes():
+		return w.note(outside)
+	}
+	return w.note(running)
+}
+
+// judge is given what came of reading the thread's system call.
+func (w *watched) judge(t Thread, call []byte, err error) sighting {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case isGone(err) || w.timer.hasFired() || bytes.HasPrefix(call, []byte("-1 ")):
+		return outside
+	case err != nil:
+		return inside
+	case bytes.HasPrefix(call, []byte("running")):
+		if w.timer == nil {
+			w.timer = t.startUserTimer()
+		}
+		return running
+	case w.call == nil:
+		w.call = call
+	case !bytes.Equal(call, w.call):
+		return outside
+	}
+	return inside
+}
+
+func isGone(err error) bool { return errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) }
+
+// isIdle reports whether the thread sleeps where no call on a file does. It never blocks.
+func (t Thread) isIdle() bool {
+	fd, err := unix.Open(t.path("wchan"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(fd)
+	var text [128]byte
+	n, _ := unix.Read(fd, text[:])
+	where := string(text[:max(n, 0)])
+	return where == "do_wait" || // for a child. Longer names are of other waits.
+		slices.ContainsFunc([]string{"futex", "ep_poll", "epoll", "nanosleep", "pipe_read", "io_wq_worker", "svc_recv", "svc_get_next_xprt"},
+			func(idle string) bool { return strings.Contains(where, idle) })
+}
+
+// dozes reports whether the thread has ended, or is in one sleep that is neither for a lock nor for any FUSE mount.
+func (t Thread) dozes() bool {
+	turns := t.read("schedstat")
+	status, err := os.ReadFile(t.path("status"))
+	state := field(status, "State")
+	return isGone(err) || (strings.HasPrefix(state, "S") || strings.HasPrefix(state, "I")) && t.IsOutsideFUSE() && bytes.Equal(t.read("schedstat"), turns)
 }
 
 // threadsOf lists them twice, since a listing can skip one when another ends.
@@ -85,209 +246,4 @@ func threadsOf(process string) []Thread {
 		}
 	}
 	return slices.Collect(maps.Keys(threads))
-}
-
-// isIdle reports whether the thread sleeps where no call on a file does. It never blocks.
-func (t Thread) isIdle() bool {
-	fd, err := unix.Open(t.path("wchan"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return false
-	}
-	defer unix.Close(fd)
-	var text [128]byte
-	n, _ := unix.Read(fd, text[:])
-	where := string(text[:max(n, 0)])
-	return where == "do_wait" || // for a child. Longer names are of other waits.
-		slices.ContainsFunc([]string{"futex", "ep_poll", "epoll", "nanosleep", "pipe_read"}, func(idle string) bool { return strings.Contains(where, idle) })
-}
-
-// Watch follows each thread until its call is over, or until Close.
-func (c *Census) Watch() {
-	began := time.Now()
-	for key := range c.threads.Range {
-		// A look blocks while its thread is in execve(2), so each has a goroutine.
-		go func(t Thread) {
-			for c.look(t) != outside && wait.For(c.open, max(firstPause, time.Since(began)/8)) {
-			}
-		}(key.(Thread))
-	}
-}
-
-// Close ends the watch.
-func (c *Census) Close() {
-	if c != nil {
-		c.close()
-	}
-}
-
-// IsPartial reports whether there can be callers that the census does not list.
-func (c *Census) IsPartial() bool { return c.partial }
-
-// SeesAll reports whether InOldCall can answer for every old call.
-func (c *Census) SeesAll() bool {
-	for _, entry := range c.threads.Range {
-		if w := entry.(*watched); !w.traced.Load() && (w.heard.Load() || !w.dozed.Load()) {
-			return false
-		}
-	}
-	return !c.IsPartial()
-}
-
-// Suspect is for the end of a drain. It marks the threads whose calls cannot be read, and which the kernel may still be holding up.
-//
-// On its way along a path a thread sleeps uninterruptibly, except for an answer from FUSE. So one that
-// looks idle is marked only if another FUSE mount in its namespace has owed an answer all along. A wrong mark costs its thread one refused change.
-func (c *Census) Suspect(others BusyConnections) {
-	idle := map[Thread]time.Duration{}
-	for key, entry := range c.threads.Range {
-		t, w := key.(Thread), entry.(*watched)
-		if w.traced.Load() {
-			continue
-		}
-		looksIdle := w.dozed.Load() && !t.Uninterruptible()
-		if looksIdle && !others.mayHoldUp(t) || w.hasLeftTheKernel(t, false) || t.IsExecuting() {
-			continue
-		}
-		if w.suspected.Store(new(Find(uint32(t)))); looksIdle {
-			idle[t] = t.hasRun()
-		}
-	}
-	go c.acquit(idle, others)
-}
-
-// acquit clears each thread that sleeps on until all the other mounts that it sees have owed nothing. It was not waiting for them.
-func (c *Census) acquit(idle map[Thread]time.Duration, others BusyConnections) {
-	for busy := len(others); len(idle) > 0 && wait.For(c.open, acquittalPause); busy = len(others) {
-		if others.LookAgain(); len(others) == busy {
-			continue
-		}
-		for t, hadRun := range idle {
-			if others.mayHoldUp(t) {
-				continue
-			}
-			if delete(idle, t); hadRun != 0 && !t.IsRunnable() && t.hasRun() == hadRun {
-				c.Ended(t)
-			}
-		}
-	}
-}
-
-// Heard is told as a thread's request comes, and as it is answered. It never blocks.
-func (c *Census) Heard(t Thread) {
-	if w := c.find(t); w != nil {
-		if w.heard.Store(true); w.hasLeftTheKernel(t, true) {
-			c.Ended(t)
-		}
-	}
-}
-
-// Ended is told of a thread whose call is about to return. Its next may look just the same.
-func (c *Census) Ended(t Thread) {
-	if c != nil {
-		c.threads.Delete(t)
-	}
-}
-
-// InOldCall is asked of a thread that waits for our answer.
-func (c *Census) InOldCall(t Thread) bool {
-	for began := time.Now(); ; time.Sleep(time.Millisecond) {
-		if seen := c.look(t); seen != running || time.Since(began) > sleepPatience {
-			return seen == running || seen == inside
-		}
-	}
-}
-
-func (c *Census) find(t Thread) *watched {
-	if c == nil {
-		return nil
-	}
-	entry, _ := c.threads.Load(t)
-	w, _ := entry.(*watched)
-	return w
-}
-
-// A sighting says where a thread is, as to its old call.
-type sighting int
-
-const (
-	outside sighting = iota // or there is no more to learn
-	inside
-	running
-	hidden
-)
-
-// look forgets a thread whose old call is over.
-func (c *Census) look(t Thread) sighting {
-	w := c.find(t)
-	if w == nil {
-		return outside
-	}
-	text, err := os.ReadFile(t.path("syscall"))
-	if os.IsPermission(err) || bytes.HasPrefix(t.read("comm"), []byte("iou-")) {
-		w.traced.Store(false)
-		suspect := w.suspected.Load()
-		if suspect != nil && !suspect.Alive() {
-			c.Ended(t)
-			return outside
-		}
-		if left := w.hasLeftTheKernel(t, false); suspect != nil && !left {
-			return inside
-		}
-		if w.dozed.Load() || strings.HasPrefix(field(t.read("status"), "State"), "S") {
-			w.dozed.Store(true)
-			return outside
-		}
-		return hidden
-	}
-	w.traced.Store(true)
-	switch call, _ := parseCall(text); {
-	case w.hasLeftTheKernel(t, false):
-	case bytes.HasPrefix(text, []byte("running")):
-		return running
-	case call.Number != -1 && w.isFirstCall(text): // or else it has ended, is the kernel's own, or is in no call
-		return inside
-	}
-	c.Ended(t)
-	return outside
-}
-
-func (w *watched) isFirstCall(call []byte) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.call == nil {
-		w.call = call
-	}
-	return bytes.Equal(call, w.call)
-}
-
-func (w *watched) hasLeftTheKernel(t Thread, asks bool) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	hasRun, limit := t.hasRun(), unseenRunsFor
-	if w.call != nil {
-		limit = seenRunsFor
-	}
-	if w.hadRun != 0 && hasRun-w.hadRun > limit {
-		return true
-	}
-	if w.hadRun == 0 || asks {
-		w.hadRun = hasRun
-	}
-	return false
-}
-
-// WatchRunning returns a function that reports whether the thread has since run for longer than it would stay in the kernel.
-func (t Thread) WatchRunning() (hasLeft func() bool) {
-	before := t.hasRun()
-	return func() bool { return t.hasRun()-before > unseenRunsFor }
-}
-
-// IsRunnable reports whether the thread has a CPU, or waits for one.
-func (t Thread) IsRunnable() bool { return strings.HasPrefix(field(t.read("status"), "State"), "R") }
-
-// hasRun returns the thread's processor time, or 0 if the kernel does not say.
-func (t Thread) hasRun() time.Duration {
-	first, _, _ := strings.Cut(string(t.read("schedstat")), " ")
-	nanoseconds, _ := strconv.ParseInt(first, 10, 64)
-	return time.Duration(nanoseconds)
 }

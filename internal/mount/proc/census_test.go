@@ -1,10 +1,14 @@
 package proc
 
 import (
+	"fmt"
 	"os/exec"
-	"strings"
+	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func await(t *testing.T, what string, holds func() bool) {
@@ -16,38 +20,57 @@ func await(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-// suspectSleeper returns a census that suspects a sleeping thread whose calls cannot be read, for another mount's sake.
-func suspectSleeper(t *testing.T) (*Census, Thread) {
-	child := exec.Command("sh", "-c", "printf iou-test >/proc/self/comm; read _")
-	input, _ := child.StdinPipe()
+// start runs a program until the test ends, and returns once the thread is as wanted.
+func start(t *testing.T, is func(Thread) bool, words ...string) Thread {
+	child := exec.Command(words[0], words[1:]...)
 	if err := child.Start(); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { input.Close(); child.Wait() })
-	c, thread := &Census{open: t.Context()}, Thread(child.Process.Pid)
-	await(t, "it sleeps", func() bool {
-		return string(thread.read("comm")) == "iou-test\n" && strings.HasPrefix(field(thread.read("status"), "State"), "S")
-	})
-	c.threads.Store(thread, new(watched))
-	c.look(thread)
-	c.Suspect(BusyConnections{strings.Fields(string(thread.read("mountinfo")))[2]: true})
-	return c, thread
+	t.Cleanup(func() { child.Process.Kill(); child.Wait() })
+	thread := Thread(child.Process.Pid)
+	await(t, "it has started", func() bool { return is(thread) })
+	return thread
 }
 
-func TestAThreadThatSleepsThroughAnotherMountsAnswersIsInNoOldCall(t *testing.T) {
-	c, thread := suspectSleeper(t)
-	await(t, "it is in no old call", func() bool { return !c.InOldCall(thread) })
-}
-
-func TestASuspectIsNotMistakenForALaterThreadOfItsNumber(t *testing.T) {
-	_, thread := suspectSleeper(t)
-	c, w, born := new(Census), new(watched), Find(uint32(thread))
-	c.threads.Store(thread, w)
-	if w.suspected.Store(&born); !c.InOldCall(thread) {
-		t.Fatal("the suspect was let through")
+func blockedOpener(t *testing.T) Thread {
+	fifo := filepath.Join(t.TempDir(), "fifo")
+	if err := unix.Mkfifo(fifo, 0o600); err != nil {
+		t.Fatal(err)
 	}
-	if born.Started--; c.InOldCall(thread) {
-		t.Error("a thread answers for one that had its number earlier")
+	return start(t, func(thread Thread) bool { return string(thread.read("wchan")) == "wait_for_partner" }, "cat", fifo)
+}
+
+func TestACallIsOldUntilItIsRefusedThoughTheListingMissedItsThread(t *testing.T) {
+	old := blockedOpener(t)
+	c := TakeCensus()
+	defer c.Close()
+	c.threads.Delete(old)
+	if !c.InOldCall(old) || c.InOldCall(blockedOpener(t)) {
+		t.Error("the older call must count as old, and no other")
+	}
+	if c.Refused(old); c.InOldCall(old) {
+		t.Error("a call that follows a refusal counts as old")
+	}
+}
+
+func TestOnlyAThreadsOwnCodeShowsThatItHasLeftTheKernel(t *testing.T) {
+	computing := start(t, Thread.IsRunnable, "sh", "-c", "while :; do :; done")
+	timer := computing.startUserTimer()
+	if timer.ring == nil {
+		t.Skip("perf_event_open is refused")
+	}
+	defer timer.stop()
+	await(t, "the loop is seen in its own code", timer.hasFired)
+
+	// One read of a gigabyte stays in the kernel for a second or so. Its thread's memory shows that it has begun, and its count of bytes that it has ended.
+	const resident, pages, length = 21, 1 << 12, 1 << 30
+	reading := start(t, func(thread Thread) bool { return thread.statField(resident) > pages }, "dd", "if=/dev/urandom", "of=/dev/null", "count=1", fmt.Sprint("bs=", length))
+	w, hasRun := new(watched), reading.WatchRunning()
+	await(t, "the read has run for long", func() bool { return w.look(reading) == outside || hasRun() })
+	defer w.timer.stop()
+	left := w.look(reading) == outside
+	if read, _ := strconv.Atoi(field(append([]byte{'\n'}, reading.read("io")...), "rchar")); left && read < length {
+		t.Error("a call that keeps its processor busy was taken for ended")
 	}
 }
 
