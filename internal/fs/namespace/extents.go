@@ -52,6 +52,7 @@ func (n node) insert(tx kv.Tx, start uint64, piece *schema.Piece, length uint32)
 	n.putExtent(tx, &schema.Extent{Start: start, Length: length, Piece: *piece})
 	schema.Put(tx, schema.OwnerKey(p, piece.Arena, piece.Offset), &schema.Owner{Inode: n.id, Start: start, Length: piece.Length, Live: length})
 	tx.Add(schema.OwnedBytes.Key(p), int64(piece.Length))
+	schema.CountMapped(tx, p, piece, int64(length))
 	n.Allocated += uint64(length)
 	n.noteMapped(tx, schema.Span{From: start, To: start + uint64(length)})
 	n.Size = max(n.Size, start+uint64(length))
@@ -81,6 +82,7 @@ func (n node) cut(tx kv.Tx, e *schema.Extent, from, to uint64) {
 	} else {
 		tx.Delete(schema.ExtentKey(n.id, e.End()))
 	}
+	schema.CountMapped(tx, n.id.Partition(), &e.Piece, -int64(to-from))
 	n.Allocated -= min(to-from, n.Allocated)
 	n.noteUnmapped(tx, schema.Span{From: from, To: to})
 	n.release(tx, e, uint32(to-from))

@@ -124,6 +124,8 @@ func (n node) repoint(tx kv.Tx, owner *schema.Owner, from, to *schema.Piece) (le
 			length += e.Length
 		}
 	}
+	schema.CountMapped(tx, n.id.Partition(), from, -int64(length))
+	schema.CountMapped(tx, n.id.Partition(), to, int64(length))
 	return length
 }
 

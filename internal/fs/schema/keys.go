@@ -19,6 +19,7 @@
 //	m directory inode  counter   present if that file, at any depth beneath it, may have lost writes
 //	o epoch inode      counter   present while the epoch is writing the file
 //	p arena offset     Owner     the reverse map: which inode a piece belongs to
+//	X arena            counter   the digest of the extents that the partition has in the arena
 //	d arena offset     Dead      a piece that nothing refers to, waiting to be discarded
 //	s epoch            Standing  the epoch's fence and seal, as installed here
 //	r epoch slot       Receipt   the answer to the slot's latest call
@@ -75,6 +76,7 @@ const (
 	IncompleteFiles Table = 'm'
 	OpenIntents     Table = 'o'
 	Owners          Table = 'p'
+	Digests         Table = 'X'
 	DeadPieces      Table = 'd'
 	Standings       Table = 's'
 	Receipts        Table = 'r'

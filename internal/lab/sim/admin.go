@@ -138,6 +138,9 @@ func (c *Cluster) remountAll() {
 func (c *Cluster) CheckOffline(planted ...check.Kind) {
 	c.Helper()
 	c.unmountAll()
+	if len(planted) == 0 {
+		c.CheckDigests()
+	}
 	for {
 		report, err := check.Fsck(c.ctx, c.router, c.pool, check.Options{Repair: true, VerifyData: true, Log: c.log.With("node", adminName)})
 		if c.Must(err); report.Problems == 0 {

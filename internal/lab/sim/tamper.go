@@ -3,9 +3,11 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
@@ -31,6 +33,27 @@ func (c *Cluster) Tamper(home paddock.Partition, change func(kv.Tx)) {
 		c.Must(err)
 		return true
 	})
+}
+
+// CheckDigests fails if a digest that counts as kept differs from the extents. A sweep would put that right, and hide the cause.
+func (c *Cluster) CheckDigests() {
+	c.Helper()
+	for p := range paddock.Partition(c.Shape.Partitions) {
+		var kept bool
+		var excess map[paddock.ArenaID]int64
+		c.Tamper(p, func(tx kv.Tx) {
+			kept, excess = schema.AreDigestsKept(tx, p), map[paddock.ArenaID]int64{}
+			kv.ScanAll(tx, schema.Digests.In(p), func(k kv.Key, value []byte) { excess[schema.Number[paddock.ArenaID](k, 0)] = kv.Counter(value) })
+			for _, row := range schema.Scan[schema.Extent](tx, schema.Extents.In(p), math.MaxInt32) {
+				excess[row.Record.Piece.Arena] -= row.Record.Piece.Digest(int64(row.Record.Length))
+			}
+		})
+		for arena, amount := range excess {
+			if kept && amount != 0 {
+				c.Errorf("partition %d's digest of arena %d differs from its extents", p, arena)
+			}
+		}
+	}
 }
 
 // AwaitEmptyDisks returns once the block servers hold nothing, and have given the room back to their disks.

@@ -55,7 +55,7 @@ func (e *examiner) cure(ctx context.Context, request *mendRequest, rule func(*in
 		if err := mayMend(tx, home, request); err != nil {
 			return err
 		}
-		q := e.inquire(tx)
+		q := e.inquire(repairTx{tx})
 		q.salvage = request.Salvage
 		rule(q)
 		// A cure may destroy the evidence of an earlier kind of fault. Only fsck has looked
@@ -77,6 +77,27 @@ func (e *examiner) cure(ctx context.Context, request *mendRequest, rule func(*in
 		return nil
 	})
 	return reply, err
+}
+
+// A repairTx has a partition's digests recounted if a cure changes what they are compared with, or made from.
+// A cure cannot keep them in step, since it does not know whether a damaged row was ever counted.
+type repairTx struct{ kv.Tx }
+
+func (t repairTx) Put(k kv.Key, value []byte) {
+	t.noteEdit(k)
+	t.Tx.Put(k, value)
+}
+
+func (t repairTx) Delete(k kv.Key) {
+	t.noteEdit(k)
+	t.Tx.Delete(k)
+}
+
+func (t repairTx) noteEdit(k kv.Key) {
+	switch schema.TableOf(k) {
+	case schema.Extents, schema.Owners, schema.Digests:
+		t.Add(schema.DigestEdits.Key(k.Partition()), 1)
+	}
 }
 
 // mayMend fences a checker as a mount is fenced, and keeps the scrubber out of a checker's way.

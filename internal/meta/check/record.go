@@ -38,6 +38,7 @@ var forms = [256]form{
 	schema.OpenIntents:     {2, false, kv.IsCounter},
 	schema.Runners:         {2, false, kv.IsCounter},
 	schema.Owners:          {2, false, nil},
+	schema.Digests:         {1, false, kv.IsCounter},
 	schema.DeadPieces:      {2, false, decodes[schema.Dead]},
 	schema.Standings:       {1, false, decodes[schema.Standing]},
 	schema.Receipts:        {2, false, decodes[schema.Receipt]},
@@ -60,7 +61,7 @@ var forms = [256]form{
 var (
 	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.UnkeptDeletes, schema.Subdirectories,
 		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes, schema.TrashEntries, schema.IncompleteFiles}
-	ledgerTables = []schema.Table{schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Runners, schema.OpenIntents, schema.TrashPolicies, schema.Counters,
+	ledgerTables = []schema.Table{schema.Digests, schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Runners, schema.OpenIntents, schema.TrashPolicies, schema.Counters,
 		schema.Epochs, schema.LatestEpochs, schema.MountNames, schema.Arenas, schema.Placements, schema.Unhealed, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
 )
 

@@ -81,6 +81,7 @@ type gardener struct {
 	next     paddock.Inode
 	offset   uint64
 	now      int64
+	digest   int64
 	files    int
 	contents []byte
 }
@@ -103,6 +104,7 @@ func (g *gardener) plant() error {
 	g.tx.Add(schema.SubdirectoriesKey(g.Dir), 1)
 	g.tx.Add(schema.InodeCount.Key(p), int64(g.next-first))
 	g.tx.Add(schema.OwnedBytes.Key(p), int64(g.offset-g.Offset))
+	g.tx.Add(schema.DigestKey(p, g.Arena), g.digest)
 	return nil
 }
 
@@ -159,5 +161,5 @@ func (g *gardener) file(dir paddock.Inode, name string) {
 	piece := schema.Piece{Arena: g.Arena, Offset: g.offset, Length: length, Sums: schema.Sums(g.contents)}
 	schema.Put(g.tx, schema.ExtentKey(id, uint64(length)), &schema.Extent{Length: length, Piece: piece})
 	schema.Put(g.tx, schema.OwnerKey(id.Partition(), g.Arena, g.offset), &schema.Owner{Inode: id, Length: length, Live: length})
-	g.files, g.offset = g.files+1, piece.End()
+	g.files, g.offset, g.digest = g.files+1, piece.End(), g.digest+piece.Digest(int64(length))
 }

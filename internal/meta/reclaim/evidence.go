@@ -5,10 +5,13 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
@@ -23,7 +26,7 @@ func refuseIfSalvaged(snapshot *store.Snapshot, p paddock.Partition) error {
 }
 
 // confirmOrphans fails unless something other than the reverse map says that the ranges belong to no file, since
-// one row of that may be missing or short. A signed Dead will do. Failing that, every extent of the filesystem is read.
+// one row of that may be missing or short. A signed Dead will do. Failing that, the digests of the extents must.
 func (r *reclaimer) confirmOrphans(ctx context.Context, id paddock.ArenaID, record *schema.Arena, ranges []block.Range) error {
 	if len(ranges) == 0 {
 		return nil
@@ -40,7 +43,26 @@ func (r *reclaimer) confirmOrphans(ctx context.Context, id paddock.ArenaID, reco
 	if ranges = Without(ranges, dead[id].Ranges); len(ranges) == 0 {
 		return nil
 	}
-	return r.confirmUnused(ctx, id, ranges)
+	return r.confirmUnused(patient, id, ranges)
+}
+
+// confirmUnused fails if an extent refers to any of the ranges.
+func (r *reclaimer) confirmUnused(ctx context.Context, id paddock.ArenaID, ranges []block.Range) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partitionsAtOnce)
+	for p := range paddock.Partition(r.store.Partitions()) {
+		group.Go(func() error {
+			used, err := route.Call(ctx, r.store.Router(), p, listUsed, &usedRequest{Partition: p, Arena: id})
+			if err != nil {
+				return err
+			}
+			if both := within(used.Ranges, ranges); len(both) > 0 {
+				return fmt.Errorf("arena %d: a file of partition %d has been given back the bytes at %d: %w", id, p, both[0].From, paddock.ErrBusy)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // confirmSeal fails if the seal has passed the start of the tenure that is under way, whose writer may yet publish there.

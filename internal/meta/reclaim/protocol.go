@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:1048576
-//msgp:vartuple DeadRequest SweepRequest SweepReply piecesRequest piecesReply ArenaPieces repackRequest repackReply relocateRequest move usedRequest usedReply
+//msgp:vartuple DeadRequest SweepRequest SweepReply piecesRequest piecesReply ArenaPieces repackRequest repackReply relocateRequest move usedRequest
 
 const servers = paddock.RoleServer | paddock.RoleAdmin
 
@@ -25,8 +25,8 @@ var (
 	repack = wire.Method[repackRequest, repackReply]{ID: 703, Name: "reclaim.Repack", Roles: servers}
 	// relocate points a partition's extents at a compactor's copies. It runs on the leader, where its many reads are local.
 	relocate = wire.Method[relocateRequest, wire.Empty]{ID: 704, Name: "reclaim.Relocate", Roles: paddock.RoleServer}
-	// listUsed reads a page of a partition's extents on its leader, for the pieces that they have in one arena.
-	listUsed = wire.Method[usedRequest, usedReply]{ID: 705, Name: "reclaim.ListUsed", Roles: paddock.RoleServer}
+	// listUsed asks a partition's leader for the pieces that its extents have in an arena, in order.
+	listUsed = wire.Method[usedRequest, block.ArenaRanges]{ID: 705, Name: "reclaim.ListUsed", Roles: paddock.RoleServer}
 )
 
 // A SweepRequest names an arena.
@@ -62,16 +62,8 @@ type move struct {
 }
 
 type usedRequest struct {
-	Arenas []paddock.ArenaID
-	// From is the key at which the page begins.
-	From string
-}
-
-type usedReply struct {
-	// Each arena's ranges are in order, and do not overlap.
-	Arenas []block.ArenaRanges
-	// Next is where the next page begins, or empty.
-	Next string
+	Partition paddock.Partition
+	Arena     paddock.ArenaID
 }
 
 type piecesRequest struct {

@@ -3,7 +3,6 @@
 package reclaim
 
 import (
-	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -792,100 +791,20 @@ func (z *repackRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *usedReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Arenas)))
-	for za0001 := range z.Arenas {
-		o, err = z.Arenas[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Arenas", za0001)
-			return
-		}
-	}
-	o = msgp.AppendString(o, z.Next)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *usedReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Arenas")
-			return
-		}
-		if zb0002 > za60609bdlimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Arenas) >= int(zb0002) {
-			z.Arenas = (z.Arenas)[:zb0002]
-		} else {
-			z.Arenas = make([]block.ArenaRanges, zb0002)
-		}
-		for za0001 := range z.Arenas {
-			bts, err = z.Arenas[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Arenas", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Next, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Next")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *usedReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Arenas {
-		s += z.Arenas[za0001].Msgsize()
-	}
-	s += msgp.StringPrefixSize + len(z.Next)
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *usedRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Arenas)))
-	for za0001 := range z.Arenas {
-		o, err = z.Arenas[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Arenas", za0001)
-			return
-		}
+	o, err = z.Partition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Partition")
+		return
 	}
-	o = msgp.AppendString(o, z.From)
+	o, err = z.Arena.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Arena")
+		return
+	}
 	return
 }
 
@@ -898,34 +817,17 @@ func (z *usedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Partition.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Arenas")
+			err = msgp.WrapError(err, "Partition")
 			return
-		}
-		if zb0002 > za60609bdlimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Arenas) >= int(zb0002) {
-			z.Arenas = (z.Arenas)[:zb0002]
-		} else {
-			z.Arenas = make([]paddock.ArenaID, zb0002)
-		}
-		for za0001 := range z.Arenas {
-			bts, err = z.Arenas[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Arenas", za0001)
-				return
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.From, bts, err = msgp.ReadStringBytes(bts)
+		bts, err = z.Arena.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "From")
+			err = msgp.WrapError(err, "Arena")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -945,10 +847,6 @@ func (z *usedRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *usedRequest) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Arenas {
-		s += z.Arenas[za0001].Msgsize()
-	}
-	s += msgp.StringPrefixSize + len(z.From)
+	s = 1 + z.Partition.Msgsize() + z.Arena.Msgsize()
 	return
 }

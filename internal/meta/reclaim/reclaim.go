@@ -4,7 +4,7 @@
 //   - A trash entry is dropped when it expires (trash.go), by the clocks of most servers (trash_time.go), and never for want of room. Its inode may then be unlinked.
 //   - An unlinked inode is freed once it is closed to opens and no mount holds it (unlinked.go).
 //   - A dead piece is discarded at once: the transaction that listed it dropped its last extent, and signed the row (dead.go).
-//   - An orphan is discarded once its tenure is sealed and neither a reverse map nor an extent names it (sweep.go, evidence.go).
+//   - An orphan is discarded once its tenure is sealed and neither a reverse map nor an extent names it (sweep.go, evidence.go, digests.go).
 //   - A mostly dead arena is emptied by copying its pieces, which then are dead (compact.go). After a salvage, fsck searches for the copies (search.go).
 //     After a restore of the block servers it needs the originals, so those are kept while a copy is missing (originals.go).
 //
@@ -47,9 +47,10 @@ type reclaimer struct {
 	metrics    metrics
 	absent     absentees
 	candidates *candidates
-	// sweeping admits the sweeps that may be at work.
-	sweeping chan struct{}
-	scans    extentScans
+	// sweeping admits the sweeps that may be at work, and recounting one recount.
+	sweeping, recounting chan struct{}
+	// recounters has a *recounter for each partition that this server leads.
+	recounters sync.Map
 	// whole has, for an arena that was seen to hold all that was moved into it, the runs of its servers at the time.
 	whole *lru.Cache[paddock.ArenaID, map[string]uint64]
 	// trashTerms has a *trashTerm for each partition that this server leads.
@@ -57,7 +58,7 @@ type reclaimer struct {
 }
 
 type metrics struct {
-	freedInodes, deadBytes, orphanBytes, compactedBytes, droppedArenas prometheus.Counter
+	freedInodes, deadBytes, orphanBytes, compactedBytes, droppedArenas, recountedExtents prometheus.Counter
 }
 
 // Start makes the server reclaim space in whichever partitions it leads.
@@ -66,15 +67,16 @@ func Start(config Config) {
 		return promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{Name: "paddock_reclaim_" + name + "_total", Help: help})
 	}
 	r := &reclaimer{store: config.Store, lookout: config.Lookout, pool: config.Pool, log: config.Log, candidates: newCandidates()}
-	r.sweeping, r.scans.turn, r.scans.reading = make(chan struct{}, sweepsAtOnce), make(chan struct{}, 1), make(chan struct{}, 1)
+	r.sweeping, r.recounting = make(chan struct{}, sweepsAtOnce), make(chan struct{}, 1)
 	r.absent.until = map[string]time.Time{}
 	r.whole, _ = lru.New[paddock.ArenaID, map[string]uint64](1 << 12) // fails only for a size below 1
 	r.metrics = metrics{
-		freedInodes:    counter("inodes", "Unlinked inodes that were freed."),
-		deadBytes:      counter("dead_bytes", "Bytes of dead pieces that were discarded, over all copies."),
-		orphanBytes:    counter("orphan_bytes", "Bytes that sweeps discarded, over all copies."),
-		compactedBytes: counter("compacted_bytes", "Bytes that compaction rewrote, counted once."),
-		droppedArenas:  counter("arenas", "Empty arenas that were dropped."),
+		freedInodes:      counter("inodes", "Unlinked inodes that were freed."),
+		deadBytes:        counter("dead_bytes", "Bytes of dead pieces that were discarded, over all copies."),
+		orphanBytes:      counter("orphan_bytes", "Bytes that sweeps discarded, over all copies."),
+		compactedBytes:   counter("compacted_bytes", "Bytes that compaction rewrote, counted once."),
+		droppedArenas:    counter("arenas", "Empty arenas that were dropped."),
+		recountedExtents: counter("recounted_extents", "Extents that were read to recount their digests, after an upgrade, a repair or damage."),
 	}
 	r.exportTrash(config.Metrics)
 	DiscardDead.Handle(config.Server, r.discardDead)
@@ -91,6 +93,7 @@ func Start(config Config) {
 		var duties sync.WaitGroup
 		duties.Go(func() { r.freeUnlinked(term, p) })
 		duties.Go(func() { r.forwardDead(term, p) })
+		duties.Go(func() { r.keepDigests(term, p) })
 		duties.Go(func() { r.expireTrash(term, p) })
 		duties.Go(func() { r.keepTrashTime(term, p) })
 		duties.Go(func() { r.handDownPolicies(term, p) })

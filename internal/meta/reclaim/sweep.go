@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
@@ -22,10 +20,8 @@ import (
 )
 
 const (
-	sweepPause = 500 * time.Millisecond
-	// So many sweeps are at work, and so many more may wait for a scan of the extents.
-	sweepsAtOnce  = 8
-	sweepsPerScan = 1024
+	sweepPause   = 500 * time.Millisecond
+	sweepsAtOnce = 8
 	// sweepPatience bounds each step of a sweep, which needs every partition. One that fails waits for sweepRetry.
 	sweepPatience = 30 * time.Second
 	sweepRetry    = 10 * time.Second
@@ -45,13 +41,12 @@ func (r *reclaimer) sweepOnRequest(term context.Context) {
 			}
 			return failed
 		})
-		var sweeps errgroup.Group
-		sweeps.SetLimit(sweepsPerScan)
+		var sweeps sync.WaitGroup
 		for _, k := range due {
 			if r.admitSweep(term) != nil {
 				break
 			}
-			sweeps.Go(func() error {
+			sweeps.Go(func() {
 				defer func() { <-r.sweeping }()
 				if err := r.answerRequest(term, k); err != nil {
 					r.trouble(term, "sweep an arena", err)
@@ -60,7 +55,6 @@ func (r *reclaimer) sweepOnRequest(term context.Context) {
 					defer mu.Unlock()
 					failedAt[k] = time.Now()
 				}
-				return nil
 			})
 		}
 		sweeps.Wait()
