@@ -61,18 +61,20 @@ func (n node) insert(tx kv.Tx, start uint64, piece *schema.Piece, length uint32)
 // punch makes a hole that starts at from, and returns where it ends: at to, unless
 // the budget runs out first. Each extent that it cuts takes one from the budget.
 func (n node) punch(tx kv.Tx, from, to uint64, budget *int) uint64 {
+	digests := schema.DigestChanges{Tx: tx, Partition: n.id.Partition()}
+	defer digests.Flush()
 	for e := range n.extents(tx, from, to) {
 		if *budget == 0 {
 			return max(from, e.Start)
 		}
 		*budget--
-		n.cut(tx, e, from, to)
+		n.cut(tx, e, from, to, &digests)
 	}
 	return to
 }
 
 // cut takes the bytes between from and to out of e, which holds some of them.
-func (n node) cut(tx kv.Tx, e *schema.Extent, from, to uint64) {
+func (n node) cut(tx kv.Tx, e *schema.Extent, from, to uint64, digests *schema.DigestChanges) {
 	from, to = max(from, e.Start), min(to, e.End())
 	if e.Start < from {
 		n.putExtent(tx, &schema.Extent{Start: e.Start, Skip: e.Skip, Length: uint32(from - e.Start), Piece: e.Piece})
@@ -82,7 +84,7 @@ func (n node) cut(tx kv.Tx, e *schema.Extent, from, to uint64) {
 	} else {
 		tx.Delete(schema.ExtentKey(n.id, e.End()))
 	}
-	schema.CountMapped(tx, n.id.Partition(), &e.Piece, -int64(to-from))
+	digests.Count(&e.Piece, -int64(to-from))
 	n.Allocated -= min(to-from, n.Allocated)
 	n.noteUnmapped(tx, schema.Span{From: from, To: to})
 	n.release(tx, e, uint32(to-from))
@@ -145,9 +147,11 @@ func (n node) resize(tx kv.Tx, size uint64) bool {
 		end += max((n.Size-end)/2, 1)
 		rows = n.scanExtents(tx, end, n.Size, extentsPerStep+1)
 	}
+	digests := schema.DigestChanges{Tx: tx, Partition: n.id.Partition()}
 	for _, row := range rows {
-		n.cut(tx, row.Record, end, n.Size)
+		n.cut(tx, row.Record, end, n.Size, &digests)
 	}
+	digests.Flush()
 	n.Size = end
 	return end == size
 }

@@ -39,6 +39,31 @@ func CountMapped(tx kv.Tx, p paddock.Partition, piece *Piece, length int64) {
 	tx.Add(DigestKey(p, piece.Arena), piece.Digest(length))
 }
 
+// DigestChanges is CountMapped for many extents. It makes one addition for each run of them in one arena.
+type DigestChanges struct {
+	Tx        kv.Tx
+	Partition paddock.Partition
+
+	arena paddock.ArenaID
+	sum   int64
+}
+
+// Count must be followed by Flush.
+func (d *DigestChanges) Count(piece *Piece, length int64) {
+	if piece.Arena != d.arena {
+		d.Flush()
+	}
+	d.arena, d.sum = piece.Arena, d.sum+piece.Digest(length)
+}
+
+// Flush adds what has been counted.
+func (d *DigestChanges) Flush() {
+	if d.sum != 0 {
+		d.Tx.Add(DigestKey(d.Partition, d.arena), d.sum)
+	}
+	d.sum = 0
+}
+
 // AreDigestsKept reports whether every change to p's extents since the last recount has also changed its digests.
 func AreDigestsKept(tx kv.Tx, p paddock.Partition) bool {
 	rightAt := DigestsRightAt.Read(tx, p)
