@@ -33,11 +33,11 @@
 // Package dentry records what it holds where, the last look-ups of each thread, and the directories whose attributes are lent.
 // A directory goes by an alias, so that it can be given another. These files act on those records:
 //
+//	name_relocate.go    the helper threads that move a name, for the next four
 //	name_moves.go       a directory keeps its node when another mount moves it, and no call fails for that
 //	name_guides.go      it is brought to its place before a process that works in it goes to ".."
 //	name_submounts.go   what is mounted beneath a directory stays, though the kernel detaches it when a look-up fails
-//	name_covers.go      the same, for what is mounted on a file; name_covers_table.go has where each link is, and name_covers_readonly.go serves read-only mounts
-//	name_arrivals.go    the same, while it comes to a parent that has moved too
+//	name_covers.go      the same, for what is mounted on a file; name_covers_readonly.go serves read-only mounts
 //	name_pins.go        the same, while this mount renames the directory
 //	name_departures.go  the checks of its old name that come too late for that
 //	name_sources.go     which look-up is of a rename's target, where a trail cannot say

@@ -24,67 +24,59 @@ import (
 // It takes the link to the name under which a look-up has found it, or to the lobby if one has missed it first.
 // That look-up is asked to try again, since it may hold a lock that the rename needs.
 type covers struct {
-	linkPlaces
-	// carried has a *carriage under each of its two places, and under its porter's proc.Thread.
-	carried sync.Map
-	// delivered has each hardLink that has been carried, and may still be covered.
+	// delivered has each dentry.HardLink that has been carried, and may still be covered.
 	delivered sync.Map
 	// readOnly orders the start and the end of the refusals in name_covers_readonly.go.
 	readOnly sync.Mutex
 }
 
-type carriage struct {
-	link     hardLink
-	from, to dentry.Place
-}
-
-// found is for a reply that puts a file at a name. A link that has been carried stays under its covered name.
-func (cs *covers) found(file *api.Attr, at dentry.Place) {
-	link := linkFound(file)
-	if link.serial == 0 && cs.linkAt(at).file == link.file {
+// foundLink is for a reply that puts a file at a name. A link that has been carried stays under its covered name.
+func (fs *filesystem) foundLink(file *api.Attr, at dentry.Place) {
+	link := dentry.LinkFound(file)
+	if link.Serial == 0 && fs.nodes.LinkAt(at).File == link.File {
 		return // the kernel keeps the name that it had
 	}
-	if _, carried := cs.delivered.Load(link); carried {
-		if _, known := cs.placeOf(link); known {
+	if _, carried := fs.submounts.covers.delivered.Load(link); carried {
+		if _, known := fs.nodes.PlaceOf(link); known {
 			return
 		}
 	}
-	cs.put(link, at)
+	fs.nodes.PutLink(link, at)
 }
 
-func (cs *covers) isBusy(at dentry.Place) bool {
-	_, busy := cs.carried.Load(at)
-	return busy
+// isCarried reports whether a link is on its way to or from the place.
+func (fs *filesystem) isCarried(at dentry.Place) bool {
+	return fs.underWay(moveKey{kind: carrying, at: at}) != nil
 }
 
 // spareCovers returns the failure that must take the place of a look-up's outcome, if any.
 func (fs *filesystem) spareCovers(r *request, at dentry.Place, attr *api.Attr, err error) error {
-	cs, found := &fs.submounts.covers, linkFound(attr)
-	had := cs.linkAt(at)
+	cs, found := &fs.submounts.covers, dentry.LinkFound(attr)
+	had := fs.nodes.LinkAt(at)
 	switch {
-	case cs.isBusy(at):
+	case fs.isCarried(at):
 		return errTryAgain
 	case err != nil && !errors.Is(err, syscall.ENOENT):
 		return nil
-	case found.file != 0 && found.serial == 0 && fs.bears(cs.otherPlaces(found.file, at)...):
+	case found.File != 0 && found.Serial == 0 && fs.bears(fs.nodes.OtherPlaces(found.File, at)...):
 		return errTryAgain // the link has moved on since, and may be the one that is covered
-	case had == found, had.file == found.file && found.serial == 0:
+	case had == found, had.File == found.File && found.Serial == 0:
 		return nil
 	}
-	if had.file != 0 {
+	if had.File != 0 {
 		// The kernel detaches the mount on a link that has been removed, unless the name still leads to the same file.
-		if had.serial != 0 && (had.file == found.file || fs.linkExists(r.ctx, had)) && fs.bears(at) {
-			return fs.carry(&carriage{had, at, dentry.Place{Parent: dentry.LobbyNode, Name: fmt.Sprintf("file%d.%d", had.file, had.serial)}})
+		if had.Serial != 0 && (had.File == found.File || fs.linkExists(r.ctx, had)) && fs.bears(at) {
+			return fs.carry(had, at, dentry.Place{Parent: dentry.LobbyNode, Name: fmt.Sprintf("file%d.%d", had.File, had.Serial)})
 		}
-		if !cs.isBusy(at) {
-			cs.drop(had, at)
+		if !fs.isCarried(at) {
+			fs.nodes.DropLink(had, at)
 		}
 	}
-	from, known := cs.placeOf(found)
+	from, known := fs.nodes.PlaceOf(found)
 	switch {
 	case known && from != at && fs.bears(from):
-		return fs.carry(&carriage{found, from, at})
-	case known && (cs.isBusy(from) || fs.nodes.LeftSince(from, r.ctx.began)), cs.isBusy(at), had.file != 0 && fs.nodes.LeftSince(at, r.ctx.began):
+		return fs.carry(found, from, at)
+	case known && (fs.isCarried(from) || fs.nodes.LeftSince(from, r.ctx.began)), fs.isCarried(at), had.File != 0 && fs.nodes.LeftSince(at, r.ctx.began):
 		return errTryAgain
 	}
 	cs.delivered.Delete(found)
@@ -92,42 +84,44 @@ func (fs *filesystem) spareCovers(r *request, at dentry.Place, attr *api.Attr, e
 }
 
 // linkExists is true in doubt.
-func (fs *filesystem) linkExists(ctx context.Context, link hardLink) bool {
-	exists, err := fs.client.HasLink(ctx, link.file, link.serial)
+func (fs *filesystem) linkExists(ctx context.Context, link dentry.HardLink) bool {
+	exists, err := fs.client.HasLink(ctx, link.File, link.Serial)
 	return exists || err != nil
 }
 
 // carry returns errTryAgain once the porter is done, or waits for a lock. It returns nil if the file cannot be moved.
-func (fs *filesystem) carry(c *carriage) error {
-	cs := &fs.submounts.covers
-	if _, busy := cs.carried.LoadOrStore(c.from, c); busy {
-		return errTryAgain
-	}
-	cs.carried.Store(c.to, c)
-	end := sync.OnceFunc(func() {
-		cs.carried.CompareAndDelete(c.to, c)
-		cs.carried.CompareAndDelete(c.from, c)
-	})
-	err := fs.attempt(asideLooks, fs.echoing(func() error {
-		defer end()
-		if cs.linkAt(c.from) != c.link {
+func (fs *filesystem) carry(link dentry.HardLink, from, to dentry.Place) error {
+	m, ended := &move{link: link, from: from, to: to}, make(chan error, 1)
+	rename := func() (err error) {
+		defer func() { ended <- err }()
+		if fs.nodes.LinkAt(from) != link {
 			return nil // another look-up has seen to it
 		}
-		porter := proc.Self()
-		cs.carried.Store(porter, c)
-		defer cs.carried.Delete(porter)
-		if err := fs.renameCovered(fs.pathTo(c.from), fs.pathTo(c.to)); err != nil {
-			fs.log.Warn("a file was renamed, and what is mounted on it cannot follow", "inode", c.link.file, "error", err)
-			cs.drop(c.link, c.from)
+		if err := fs.renameCovered(fs.pathTo(from), fs.pathTo(to)); err != nil {
+			fs.log.Warn("a file was renamed, and what is mounted on it cannot follow", "inode", link.File, "error", err)
+			fs.nodes.DropLink(link, from)
 			return err
 		}
-		fs.nodes.Left.Add(c.from, time.Now()) // for spareBearers, since a late check of that name would follow the file
+		fs.nodes.Left.Add(from, time.Now()) // for spareBearers, since a late check of that name would follow the file
 		return nil
-	}))
-	if err != errLocked {
-		if end(); err != nil {
+	}
+	m.try = func() error {
+		if err := fs.attempt(asideLooks, fs.helping(&helper{carriage: m}, rename)); err != errLocked {
+			return err
+		}
+		m.hasTried()
+		return <-ended
+	}
+	if fs.relocate(m, moveKey{kind: carrying, at: from}, moveKey{kind: carrying, at: to}) != m {
+		return errTryAgain
+	}
+	<-m.tried
+	select {
+	case <-m.done:
+		if m.err != nil {
 			return nil
 		}
+	default:
 	}
 	return errTryAgain
 }
@@ -162,14 +156,15 @@ func (fs *filesystem) renameCovered(from, to string) error {
 }
 
 // carriageOf returns nil unless the request is a porter's.
-func (cs *covers) carriageOf(in *fuse.InHeader) *carriage {
-	found, _ := cs.carried.Load(proc.Thread(in.Pid))
-	c, _ := found.(*carriage)
-	return c
+func (fs *filesystem) carriageOf(in *fuse.InHeader) *move {
+	if h := fs.helperOf(proc.Thread(in.Pid)); h != nil {
+		return h.carriage
+	}
+	return nil
 }
 
 // lookUpCarried shows a porter the kernel's own tree.
-func (fs *filesystem) lookUpCarried(r *request, c *carriage, at dentry.Place, out *fuse.EntryOut) error {
+func (fs *filesystem) lookUpCarried(r *request, c *move, at dentry.Place, out *fuse.EntryOut) error {
 	switch at {
 	case c.to:
 		return syscall.ENOENT
@@ -177,11 +172,11 @@ func (fs *filesystem) lookUpCarried(r *request, c *carriage, at dentry.Place, ou
 		out.NodeId, out.Attr = dentry.LobbyNode, lobbyAttr()
 		return nil
 	case c.from:
-		attr, err := fs.client.GetAttr(r.ctx, c.link.file)
+		attr, err := fs.client.GetAttr(r.ctx, c.link.File)
 		if err != nil {
 			return errTryAgain
 		}
-		attr.Serial = c.link.serial
+		attr.Serial = c.link.Serial
 		fs.tell(&attr)
 		fs.fillEntry(r, out, &attr, at)
 		return nil
@@ -190,18 +185,18 @@ func (fs *filesystem) lookUpCarried(r *request, c *carriage, at dentry.Place, ou
 }
 
 // arrive answers a porter's rename.
-func (cs *covers) arrive(c *carriage) {
-	cs.delivered.Store(c.link, true)
-	cs.put(c.link, c.to)
+func (fs *filesystem) arrive(c *move) {
+	fs.submounts.covers.delivered.Store(c.link, true)
+	fs.nodes.PutLink(c.link, c.to)
 }
 
 // sweepCovers is sweepLobby's work for files.
 func (fs *filesystem) sweepCovers(ctx context.Context) {
 	cs := &fs.submounts.covers
 	for key := range cs.delivered.Range {
-		link := key.(hardLink)
-		if at, known := cs.placeOf(link); !known || at.Parent == dentry.LobbyNode && !fs.linkExists(ctx, link) && fs.evict(at) {
-			cs.drop(link, at)
+		link := key.(dentry.HardLink)
+		if at, known := fs.nodes.PlaceOf(link); !known || at.Parent == dentry.LobbyNode && !fs.linkExists(ctx, link) && fs.evict(at) {
+			fs.nodes.DropLink(link, at)
 			cs.delivered.Delete(key)
 		}
 	}

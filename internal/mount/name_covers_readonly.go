@@ -32,7 +32,7 @@ func (fs *filesystem) makeCopyWritable() error {
 
 // refuseChange stands in for the superblock's flag.
 func (fs *filesystem) refuseChange(in *fuse.InHeader) fuse.Status {
-	if fs.submounts.covers.carriageOf(in) != nil {
+	if fs.carriageOf(in) != nil {
 		return fuse.OK
 	}
 	fs.submounts.covers.readOnly.Lock()

@@ -63,7 +63,7 @@ func (fs *filesystem) departedSince(r *request, at dentry.Place, found paddock.I
 	}
 	seen, dir := fs.trails.Of(r.thread()), fs.nodes.Get(d.dir.ID)
 	movedOnlyHere := dir.Steps-d.dir.Steps == dir.Renames-d.dir.Renames
-	if seen.SteppedAt.After(d.asked) || dir.ID == 0 || dir.Dead || dir.Roams || !movedOnlyHere {
+	if seen.SteppedAt.After(d.asked) || dir.ID == 0 || dir.State == dentry.Dead || dir.Roams || !movedOnlyHere {
 		return dentry.Alias{}
 	}
 	// If the name is taken, a walker has picked what is there now, unless it went unheard by a loan from before the rename.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"sync"
 	"syscall"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 )
 
 // maxTours bounds the moves that one step follows.
@@ -21,38 +20,20 @@ const maxTours = 4
 // stepLooks bounds a step's wait for the new parent's lock. Its caller holds none.
 const stepLooks = 1000
 
-// guides are threads of the mount that look up the new path of a directory which another mount has moved.
+// Guides are threads of the mount that look up the new path of a directory which another mount has moved.
 //
 // The kernel moves a node only when its new name is looked up (see moves), and a process that works in it looks up no name of it.
 // But the kernel asks for its attributes before it goes to "..", or judges a rename by its tree, and those say where it belongs.
-type guides struct {
-	// tours has a *tour for each node that is being brought to its place.
-	tours sync.Map
-	// ways has the way of each guide, by thread.
-	ways sync.Map
-}
-
-type tour struct {
-	began time.Time
-	done  chan struct{}
-}
 
 // A way has the directory at each name of a path.
 type way map[schema.Link]paddock.Inode
-
-// wayOf returns nil unless the thread is a guide.
-func (gs *guides) wayOf(t proc.Thread) way {
-	found, _ := gs.ways.Load(t)
-	w, _ := found.(way)
-	return w
-}
 
 func linkOf(dir *api.Attr) schema.Link { return schema.Link{Dir: dir.Parent, Name: dir.Name} }
 
 // heldLink returns the name that the kernel has for a directory.
 func (fs *filesystem) heldLink(node uint64) schema.Link {
 	dir := fs.nodes.Get(node)
-	if dir.IsAside && dir.Landed {
+	if dir.State == dentry.Aside {
 		dir.Place = dir.Aside
 	}
 	return schema.Link{Dir: fs.nodes.Inode(dir.Place.Parent), Name: dir.Place.Name}
@@ -61,7 +42,7 @@ func (fs *filesystem) heldLink(node uint64) schema.Link {
 // isAstray reports whether the kernel has a directory anywhere but in its place, other than for a rename through this mount.
 func (fs *filesystem) isAstray(node uint64, attr *api.Attr) bool {
 	dir := fs.nodes.Get(node)
-	if attr.Parent == 0 || dir.IsLoose() || !dir.Vacated && fs.heldLink(node) == linkOf(attr) {
+	if attr.Parent == 0 || dir.IsLoose() || !dir.HasNoName() && fs.heldLink(node) == linkOf(attr) {
 		return false
 	}
 	renaming, _ := fs.pins.parents.Load(dir.Place.Parent)
@@ -116,26 +97,9 @@ func (fs *filesystem) keepInPlace(r *request, node uint64, attr api.Attr) (err e
 	}
 }
 
-// isOwn reports whether the thread is one of the mount's that walks a path to set the kernel's tree right.
-func (fs *filesystem) isOwn(t proc.Thread) bool {
-	_, echoed := fs.pins.echoed.Load(uint32(t))
-	return echoed || fs.moves.guides.wayOf(t) != nil
-}
-
 // guide returns the node's tour, which it starts if none is under way.
-func (fs *filesystem) guide(node uint64, dir paddock.Inode) *tour {
-	t := &tour{time.Now(), make(chan struct{})}
-	if other, begun := fs.moves.guides.tours.LoadOrStore(node, t); begun {
-		return other.(*tour)
-	}
-	go func() {
-		defer close(t.done)
-		defer fs.moves.guides.tours.Delete(node)
-		for errors.Is(fs.walkTo(dir), errTryAgain) && time.Since(t.began) < asidePatience {
-			time.Sleep(stragglerPause)
-		}
-	}()
-	return t
+func (fs *filesystem) guide(node uint64, dir paddock.Inode) *move {
+	return fs.relocate(&move{try: func() error { return fs.walkTo(dir) }}, moveKey{kind: touring, node: node})
 }
 
 // walkTo has a guide look up the path that a directory has now.
@@ -144,21 +108,16 @@ func (fs *filesystem) walkTo(dir paddock.Inode) error {
 	for dir != paddock.Root {
 		attr, err := fs.client.GetAttr(context.Background(), dir)
 		switch {
-		case err != nil:
+		case err != nil && !errors.Is(err, syscall.ESTALE):
 			return err
-		case attr.Parent == 0:
+		case err != nil || attr.Parent == 0:
 			return syscall.ENOENT
 		case w[linkOf(&attr)] != 0: // moves have come between the answers
 			return errTryAgain
 		}
 		w[linkOf(&attr)], path, dir = dir, filepath.Join(attr.Name, path), attr.Parent
 	}
-	return fs.attempt(asideLooks, func() error {
-		self := proc.Self()
-		fs.moves.guides.ways.Store(self, w)
-		defer fs.moves.guides.ways.Delete(self)
-		return touch(fs.wayTo(path))
-	})
+	return fs.attempt(asideLooks, fs.helping(&helper{way: w}, func() error { return touch(fs.wayTo(path)) }))
 }
 
 // findGuided is find for a guide, whose own user the servers might refuse a look-up.

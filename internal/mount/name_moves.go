@@ -1,10 +1,8 @@
 package mount
 
 import (
-	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +20,7 @@ const (
 	asideLooks = 30
 )
 
-// moves lets a directory keep its node when another mount moves it. The kernel ties locks, mounts and working directories to the node.
+// A directory keeps its node when another mount moves it. The kernel ties locks, mounts and working directories to the node.
 //
 // The kernel moves a node when a look-up finds it in a new place. From another parent that takes a lock which
 // every rename between directories holds, and if that is taken the call fails with ESTALE. Within one parent it takes none.
@@ -31,19 +29,9 @@ const (
 // That thread can try again and again, and the caller's own look-up then cannot fail.
 // If the thread cannot get there, the directory is given a new node. A later look-up brings the old one back if that is open, or the new one cannot be in use.
 // Only one of the two can be open at a time, so that no lock of the one misses a lock of the other.
-type moves struct {
-	// underWay has a *move for each node that is being set aside.
-	underWay sync.Map
-	// count gives each a name that the kernel has never had, and so looks up under a share in the parent's lock.
-	count  atomic.Uint64
-	guides guides
-}
 
-type move struct {
-	dir  dentry.Alias
-	spot dentry.Place
-	done chan struct{}
-}
+// hiddenNames gives each move a name that the kernel has never had, and so looks up under a share in the parent's lock.
+var hiddenNames atomic.Uint64
 
 // fillMoved is for a look-up that has found a directory. It reports whether it has made the reply. If not, nodes.found can.
 func (fs *filesystem) fillMoved(r *request, had dentry.Alias, source, now dentry.Sighting, found *api.Attr, out *fuse.EntryOut) bool {
@@ -74,7 +62,7 @@ func (fs *filesystem) followMove(r *request, now dentry.Sighting) {
 	renames := r.thread().IsIn(unix.SYS_RENAMEAT2)
 	var err error
 	switch {
-	case renames && dir.Place.Parent == now.At.Parent && !dir.IsAside: // its lock keeps us out, but the node is in that parent already
+	case renames && dir.Place.Parent == now.At.Parent && !dir.IsSetAside(): // its lock keeps us out, but the node is in that parent already
 		if fs.nodes.SetAside(dir, dir.Place) {
 			fs.nodes.Land(dir.ID, dir.Place)
 		}
@@ -91,34 +79,30 @@ func (fs *filesystem) followMove(r *request, now dentry.Sighting) {
 
 // setAside returns errLocked if the parent is locked for so many looks, as it would be by the caller's own rename.
 func (fs *filesystem) setAside(dir dentry.Alias, parent uint64, looks int) error {
-	m := &move{dir, dentry.Place{Parent: parent, Name: fmt.Sprintf("%s%d.%d", dentry.LobbyName, dir.ID, fs.moves.count.Add(1))}, make(chan struct{})}
-	for other, busy := fs.moves.underWay.LoadOrStore(dir.ID, m); busy; other, busy = fs.moves.underWay.LoadOrStore(dir.ID, m) {
-		<-other.(*move).done
-	}
-	defer close(m.done)
-	defer fs.moves.underWay.Delete(dir.ID)
-	if now := fs.nodes.Get(dir.ID); now.IsAsideIn(parent) || now.Place != dir.Place && now.Place.Parent == parent && !now.IsAside {
-		return nil // another look-up has seen to it
-	}
-	time.Sleep(time.Until(dir.Arrived.Add(stragglerPause))) // the kernel may have yet to finish its last move
-	err := fs.attempt(looks, fs.echoing(func() error {
-		for began := time.Now(); ; time.Sleep(lookPause / 4) {
-			if err := touch(fs.pathTo(m.spot)); !errors.Is(err, unix.ESTALE) || time.Since(began) > asidePatience {
-				return err
-			}
+	m := &move{dir: dir, to: dentry.Place{Parent: parent, Name: fmt.Sprintf("%s%d.%d", dentry.LobbyName, dir.ID, hiddenNames.Add(1))}}
+	m.try = func() error {
+		if now := fs.nodes.Get(dir.ID); now.IsAsideIn(parent) || now.Place != dir.Place && now.Place.Parent == parent && !now.IsSetAside() {
+			return nil // another look-up has seen to it
 		}
-	}))
-	if err == nil {
-		fs.nodes.Land(dir.ID, m.spot)
+		time.Sleep(time.Until(dir.Arrived.Add(stragglerPause))) // the kernel may have yet to finish its last move
+		err := fs.attempt(looks, fs.echoing(func() error { return touch(fs.pathTo(m.to)) }))
+		if err == nil {
+			fs.nodes.Land(dir.ID, m.to)
+		}
+		return err
 	}
-	return err
+	for {
+		under := fs.relocate(m, moveKey{kind: aside, node: dir.ID})
+		if <-under.done; under == m {
+			return m.err
+		}
+	}
 }
 
 // lookUpHidden answers a thread of the mount that knocks, or sets a node aside. Either has a share in the parent's lock.
 func (fs *filesystem) lookUpHidden(at dentry.Place, out *fuse.EntryOut) error {
 	node, _, _ := strings.Cut(at.Name[len(dentry.LobbyName):], ".")
-	found, _ := fs.moves.underWay.Load(dentry.ParkedNode(node))
-	if m, _ := found.(*move); m != nil && m.spot == at && fs.nodes.SetAside(m.dir, at) {
+	if m := fs.underWay(moveKey{kind: aside, node: dentry.ParkedNode(node)}); m != nil && m.to == at && fs.nodes.SetAside(m.dir, at) {
 		return fs.echo(fs.nodes.Get(m.dir.ID), out)
 	}
 	return unix.ENAMETOOLONG

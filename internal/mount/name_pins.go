@@ -32,9 +32,7 @@ type pins struct {
 	// parents has a *pin for each node in which one has yet to settle.
 	parents sync.Map
 	// places has the latest *pin of each place that held a bearer.
-	places sync.Map
-	// echoed has the mount's own threads that go to a pinned name. See echo.
-	echoed     sync.Map
+	places     sync.Map
 	departures departures
 }
 
@@ -126,7 +124,6 @@ func (fs *filesystem) rename(r *request, from, to dentry.Place, request api.Rena
 		err := fs.client.Rename(r.ctx, r.caller, request)
 		if err == nil {
 			fs.nodes.Renamed(from, to, request.Flags, wasFree)
-			fs.submounts.covers.renamed(from, to, request.Flags)
 		}
 		return err
 	}
@@ -220,30 +217,4 @@ func (fs *filesystem) spareCrossed(p *pin, at dentry.Place, found *api.Attr, out
 	}
 	dir.Attr = *found
 	return fs.echo(dir, out)
-}
-
-// echoing has the look-ups of work answered by echo. It must run on a thread of its own.
-func (fs *filesystem) echoing(work func() error) func() error {
-	return func() error {
-		self := uint32(unix.Gettid())
-		fs.pins.echoed.Store(self, true)
-		defer fs.pins.echoed.Delete(self)
-		return work()
-	}
-}
-
-func (fs *filesystem) isEchoed(in *fuse.InHeader) bool {
-	_, echoed := fs.pins.echoed.Load(in.Pid)
-	return echoed
-}
-
-// echo answers a look-up with what the kernel has. A server might refuse the mount's own user.
-func (fs *filesystem) echo(had dentry.Alias, out *fuse.EntryOut) error {
-	if !fs.nodes.Hold(had.ID) {
-		return errTryAgain
-	}
-	out.NodeId = had.ID
-	fs.acls.modes.note(had.ID, &had.Attr, 1)
-	fillAttr(&out.Attr, &had.Attr)
-	return nil
 }

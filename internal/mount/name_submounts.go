@@ -45,10 +45,6 @@ const (
 // None of this is done for other directories, since each departs from the truth for a moment.
 type submounts struct {
 	mounts proc.Mounts
-	// parking has a channel for each node that is on its way to the lobby. It is closed after the first try.
-	parking sync.Map
-	// fetching has each place to which the mount is itself bringing a parked node.
-	fetching sync.Map
 	// parked has each node that may still be in the lobby.
 	parked sync.Map
 
@@ -128,7 +124,7 @@ func (fs *filesystem) parkMoved(r *request, node uint64, dir *client.Answer) {
 
 // spareBearers returns the failure that must take the place of a look-up's outcome, if any.
 func (fs *filesystem) spareBearers(r *request, at dentry.Place, had dentry.Alias, found paddock.Inode, err error) error {
-	if _, fetching := fs.submounts.fetching.Load(at); fetching && r.thread().IsIn(unix.SYS_RENAMEAT2) {
+	if fs.underWay(moveKey{kind: fetching, at: at}) != nil && r.thread().IsIn(unix.SYS_RENAMEAT2) {
 		return errTryAgain
 	}
 	var failure error
@@ -195,30 +191,38 @@ func (fs *filesystem) spareFound(r *request, at dentry.Place, found paddock.Inod
 		fs.setAside(dir, at.Parent, asideLooks) // if that fails, the caller's own look-up may yet move it
 	}
 	dir := fs.nodes.LatestOf(found)
-	parking := fs.isParking(dir)
-	if (parking || dir.Roams && dir.Place != at) && r.thread().MayBeIn(unix.SYS_RENAMEAT2) {
+	unparked := fs.isParking(dir)
+	if (unparked || dir.Roams && dir.Place != at) && r.thread().MayBeIn(unix.SYS_RENAMEAT2) {
 		fs.fetch(at)
 	}
-	if parking {
+	if unparked {
 		return errTryAgain
 	}
 	return nil
 }
 
+// expectBearer is for a look-up that is about to move a directory that has submounts, and so give its new ancestors submounts too.
+//
+// If one of those has moved, a look-up may just then be told that it has gone, and the kernel would detach the mounts that have arrived by the time that it acts.
+// So one side marks the directories and then looks for such look-ups, and the other notes its look-up and then looks for the mark.
+func (fs *filesystem) expectBearer(r *request, parent uint64) {
+	above := fs.nodes.Expect(parent)
+	deadline := time.Now().Add(asidePatience)
+	for _, walker := range fs.trails.Threads.Keys() {
+		seen := fs.trails.Of(walker).Latest
+		missed := func(dir dentry.Alias) bool {
+			return seen.Inode != dir.Inode && (seen.At == dir.Place || seen.At == dir.Former)
+		}
+		if walker != r.thread() && time.Since(seen.When) < dentry.StepLasts && slices.ContainsFunc(above, missed) {
+			fs.awaitThread(walker, deadline, func() bool { return fs.trails.Of(walker).Latest != seen })
+		}
+	}
+}
+
 // fetch starts to bring a bearer to its new place. A rename between directories cannot, since it holds the lock that the kernel needs for that.
 func (fs *filesystem) fetch(at dentry.Place) {
-	if _, begun := fs.submounts.fetching.LoadOrStore(at, true); begun {
-		return
-	}
-	go func() {
-		defer fs.submounts.fetching.Delete(at)
-		for began := time.Now(); time.Since(began) < dentry.ParkingPatience; time.Sleep(stragglerPause) {
-			err := fs.device.AsOutsider(func() error { return touch(fs.pathTo(at)) })
-			if !errors.Is(err, syscall.ESTALE) && !errors.Is(err, errTryAgain) {
-				return
-			}
-		}
-	}()
+	walk := func() error { return touch(fs.pathTo(at)) }
+	fs.relocate(&move{try: func() error { return fs.device.AsOutsider(walk) }}, moveKey{kind: fetching, at: at})
 }
 
 // spareMissing is for a look-up that has not found the directory which the kernel had there.
@@ -250,7 +254,7 @@ func (fs *filesystem) isLivingBearer(ctx context.Context, dir dentry.Alias) bool
 }
 
 func (fs *filesystem) isRemovedBearer(ctx context.Context, dir dentry.Alias) bool {
-	return !dir.Vacated && !dir.Pinned && !fs.isParking(dir) && !fs.exists(ctx, dir) && fs.isBearer(dir) && !fs.isLivingBearer(ctx, dir)
+	return !dir.HasNoName() && !dir.Pinned && !fs.isParking(dir) && !fs.exists(ctx, dir) && fs.isBearer(dir) && !fs.isLivingBearer(ctx, dir)
 }
 
 // exists is true in doubt, and false of a directory that has been in the trash since it was last found.
@@ -260,18 +264,32 @@ func (fs *filesystem) exists(ctx context.Context, dir dentry.Alias) bool {
 }
 
 func (fs *filesystem) isParking(dir dentry.Alias) bool {
-	_, parking := fs.submounts.parking.Load(dir.ID)
-	return parking
+	return fs.underWay(moveKey{kind: parking, node: dir.ID}) != nil
 }
 
-// park returns after the first try, since the lock that stopped it may be the caller's own.
+// park has a visitor find the directory's node in the lobby, which the kernel takes for a move.
+// It returns after the first try, since the lock that stopped it may be the caller's own.
 func (fs *filesystem) park(dir dentry.Alias) {
-	tried, begun := fs.submounts.parking.LoadOrStore(dir.ID, make(chan struct{}))
-	if !begun {
-		go fs.moveToLobby(dir, sync.OnceFunc(func() { close(tried.(chan struct{})) }))
-	}
+	spot := dentry.SpotOf(dir.ID)
+	seenTo := sync.OnceValue(func() bool { return fs.nodes.Get(dir.ID).Place != dir.Place }) // by another look-up
+	m := &move{try: func() error {
+		if seenTo() {
+			return nil
+		}
+		fs.hearSteps(dir.Place.Parent)
+		defer time.Sleep(stragglerPause)
+		return fs.asVisitor(&visit{attr: func() (api.Attr, error) { return dir.Attr, nil }}, func() error { return touch(filepath.Join(fs.lobby(), spot.Name)) })
+	}, end: func(err error) {
+		if err != nil {
+			fs.log.Warn("a directory has moved, and what is mounted beneath it cannot follow", "inode", dir.Inode, "error", err)
+			fs.nodes.Vacate(dir.Place, dir.ID)
+		} else if !seenTo() {
+			fs.nodes.Parked(dir.ID, spot)
+			fs.submounts.parked.Store(dir.ID, true)
+		}
+	}}
 	select {
-	case <-tried.(chan struct{}):
+	case <-fs.relocate(m, moveKey{kind: parking, node: dir.ID}).tried:
 	case <-time.After(lobbyPatience):
 	}
 }
@@ -283,32 +301,6 @@ func (fs *filesystem) awaitParking(dir dentry.Alias, parent uint64) {
 	}
 	for began := time.Now(); fs.isParking(dir) && time.Since(began) < lobbyPatience; {
 		time.Sleep(lookPause)
-	}
-}
-
-// moveToLobby has a visitor find the directory's node in the lobby, which the kernel takes for a move.
-func (fs *filesystem) moveToLobby(dir dentry.Alias, tried func()) {
-	defer tried()
-	defer fs.submounts.parking.Delete(dir.ID)
-	if fs.nodes.Get(dir.ID).Place != dir.Place {
-		return // another look-up has seen to it
-	}
-	fs.hearSteps(dir.Place.Parent)
-	spot := dentry.SpotOf(dir.ID)
-	for began := time.Now(); ; tried() {
-		err := fs.asVisitor(&visit{attr: func() (api.Attr, error) { return dir.Attr, nil }},
-			func() error { return touch(filepath.Join(fs.lobby(), spot.Name)) })
-		time.Sleep(stragglerPause)
-		switch {
-		case err == nil:
-			fs.nodes.Parked(dir.ID, spot)
-			fs.submounts.parked.Store(dir.ID, true)
-			return
-		case !errors.Is(err, syscall.ESTALE) || time.Since(began) > dentry.ParkingPatience:
-			fs.log.Warn("a directory has moved, and what is mounted beneath it cannot follow", "inode", dir.Inode, "error", err)
-			fs.nodes.Vacate(dir.Place, dir.ID)
-			return
-		}
 	}
 }
 

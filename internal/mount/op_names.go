@@ -3,7 +3,6 @@ package mount
 import (
 	"cmp"
 	"errors"
-	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -36,23 +35,17 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if v := fs.visitors.of(in); v != nil {
 		return fs.lookUpVisited(v, at, out)
 	}
-	if c := fs.submounts.covers.carriageOf(in); c != nil {
+	if c := fs.carriageOf(in); c != nil {
 		r := fs.begin(cancel, in)
 		return r.end(fs.lookUpCarried(&r, c, at, out))
 	}
 	if at.Parent == dentry.LobbyNode || at == (dentry.Place{Parent: fuse.FUSE_ROOT_ID, Name: dentry.LobbyName}) {
 		return refuseLobby()
 	}
-	had := fs.nodes.At(at)
-	if fs.isEchoed(in) && strings.HasPrefix(name, dentry.LobbyName) {
-		return fuse.Status(paddock.Errno(fs.lookUpHidden(at, out)))
-	}
-	if fs.isEchoed(in) && (fs.isParking(had) || fs.nodes.Get(had.ID).Place.Parent == dentry.LobbyNode) {
-		return fuse.Status(errTryAgain) // an echo would bring it back from the lobby, unknown to nodes
-	}
 	if fs.isEchoed(in) {
-		return fuse.Status(paddock.Errno(fs.echo(had, out)))
+		return fuse.Status(paddock.Errno(fs.lookUpEchoed(at, out)))
 	}
+	had := fs.nodes.At(at)
 	r := fs.begin(cancel, in)
 	fs.gateway.noteLookup(&r)
 	answer, err := fs.find(&r, name)
@@ -87,8 +80,8 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 // find is Walk, but for a guide or a call's second try.
 func (fs *filesystem) find(r *request, name string) (answer client.Answer, err error) {
 	link := schema.Link{Dir: r.inode, Name: name}
-	if w := fs.moves.guides.wayOf(r.thread()); w != nil {
-		return fs.findGuided(r, w, link)
+	if guide := fs.helperOf(r.thread()); guide != nil {
+		return fs.findGuided(r, guide.way, link)
 	}
 	if fs.retries.underWay(r.thread()) {
 		answer, err = fs.walkAndKeep(r, name)
@@ -139,7 +132,7 @@ func (fs *filesystem) tell(attr *api.Attr) (isTrue bool) {
 func (fs *filesystem) fillEntry(r *request, out *fuse.EntryOut, attr *api.Attr, at dentry.Place) {
 	out.NodeId, out.Generation = fs.nodes.Found(attr, at), fs.generation(attr.Inode)
 	if !attr.IsDir() && at != (dentry.Place{}) {
-		fs.submounts.covers.found(attr, at)
+		fs.foundLink(attr, at)
 	}
 	fs.holds.found(attr, r.ctx.began)
 	fs.acls.modes.note(out.NodeId, attr, 1)
@@ -155,7 +148,7 @@ func (fs *filesystem) Forget(node, replies uint64) {
 		fs.dirLoans.Forget(inode, node)
 	}
 	if fs.acls.modes.forget(node, replies); fs.acls.modes.of(node).lookups == 0 {
-		fs.submounts.covers.forget(paddock.Inode(node))
+		fs.nodes.ForgetFile(paddock.Inode(node))
 	}
 	fs.admission.looped.Delete(node)
 }
@@ -216,7 +209,7 @@ func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	err := fs.client.Unlink(r.ctx, r.caller, r.inode, name)
 	if err == nil {
-		fs.submounts.covers.put(hardLink{}, dentry.Place{Parent: in.NodeId, Name: name})
+		fs.nodes.PutLink(dentry.HardLink{}, dentry.Place{Parent: in.NodeId, Name: name})
 	}
 	return r.endChange(err)
 }
@@ -235,8 +228,8 @@ func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name stri
 }
 
 func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to string) fuse.Status {
-	if c := fs.submounts.covers.carriageOf(&in.InHeader); c != nil {
-		fs.submounts.covers.arrive(c)
+	if c := fs.carriageOf(&in.InHeader); c != nil {
+		fs.arrive(c)
 		return fuse.OK
 	}
 	r := fs.begin(cancel, &in.InHeader)

@@ -1,6 +1,7 @@
 // Package dentry records what the kernel holds of the mount's names. It makes no system call and asks no server.
 //
 //	nodes.go     which node id each directory has, and at which name
+//	names.go     what is at each name
 //	lobby.go     the hidden directory in which nodes wait between two names
 //	trails.go    each thread's last look-ups, which show a rename
 //	dirloans.go  the directories whose attributes the kernel may use without a request

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -33,21 +32,28 @@ const (
 	maxSearches   = 4
 )
 
-// Nodes numbers what the kernel holds. A file's node id is its inode number.
+// Nodes is the table of what the kernel holds. A file's node id is its inode number.
 //
 // A directory goes by an alias. The kernel allows one node only one place in its tree, and cannot
 // always follow a move by another mount (see moves). The directory then gets a second alias,
 // and the first still works for whoever has it open or works in it.
+//
+// Its invariants, which check_test.go checks:
+//
+//   - An alias that is neither dead nor loose is listed at its place, and nowhere else.
+//   - A link of a file has one place, and a place one link.
+//   - A directory is open by one alias at most.
+//   - No look-up is given a dead alias.
+//   - No record outlasts the kernel's nodes.
 type Nodes struct {
 	mu   sync.RWMutex
 	last uint64
 	// rootCtime is to the root what steppedCtime is to an alias.
 	rootCtime int64
 	aliases   map[uint64]*Alias
-	// placed has the latest alias at each place. It is always safe to leave one out.
-	placed map[Place]*Alias
-	// lastAt has every alias that is not dead, under the place where it was last put.
-	lastAt map[Place][]*Alias
+	names     map[Place]name
+	// links has the places of each file.
+	links map[paddock.Inode][]Place
 	// latest has the alias that each directory was last found as.
 	latest map[paddock.Inode]*Alias
 	// open has the one alias by which each directory is open.
@@ -67,12 +73,19 @@ type offer struct {
 	missed time.Time
 }
 
-// A Place is a name in one of the kernel's nodes.
-type Place struct {
-	Parent uint64
-	Name   string
-}
+// A State says where the kernel has an alias.
+type State uint8
 
+// The states.
+const (
+	Placed  State = iota // at its Place, which may be in the lobby
+	Vacated              // under no name: a look-up has found it gone from its Place, or it has never had one
+	Moving               // anywhere: a helper thread has been told that it is at Aside. See mount/name_moves.go.
+	Aside                // there
+	Dead                 // marked as removed
+)
+
+// An Alias is one of a directory's nodes.
 type Alias struct {
 	ID    uint64
 	Inode paddock.Inode
@@ -80,9 +93,8 @@ type Alias struct {
 	// held counts the replies that named it, less those that the kernel has forgotten.
 	held uint64
 	// Attr is what the latest look-up or stat found.
-	Attr api.Attr
-	// Vacated says that a look-up has since found it gone from its place, so the kernel has dropped the name.
-	Vacated bool
+	Attr  api.Attr
+	State State
 	// Roams says that it has been parked, and so stands for its directory in every place while it is a bearer.
 	Roams bool
 	// Branched says that a directory has been found in it.
@@ -91,18 +103,13 @@ type Alias struct {
 	SteppedCtime int64
 	// Pinned says that this mount is renaming it as a bearer.
 	Pinned bool
-	// Aside is where it was last set aside, and isAside says that it has not been found since. See moves.
-	Aside   Place
-	IsAside bool
-	// Landed says that the kernel did move it there. If not, it may be anywhere.
-	Landed bool
+	// Aside is where it was last set aside.
+	Aside Place
 	// Arrived is when it was last found after that, or after it was vacated.
 	Arrived time.Time
-	// Former is the place that it had before, and expected is when a bearer last set out for it. See mount/name_arrivals.go.
+	// Former is the place that it had before, and expected is when a bearer last set out for it. See mount/name_submounts.go.
 	Former   Place
 	expected time.Time
-	// Dead says that the kernel has marked it as removed.
-	Dead bool
 	// unlisted says that no look-up is to be given it again.
 	unlisted bool
 	// Opens counts its open handles, and renames its moves through this mount.
@@ -112,8 +119,14 @@ type Alias struct {
 }
 
 func (a Alias) IsAsideIn(parent uint64) bool {
-	return a.IsAside && a.Landed && a.Aside.Parent == parent
+	return a.State == Aside && a.Aside.Parent == parent
 }
+
+// IsSetAside reports whether it has been, and has not been found since.
+func (a Alias) IsSetAside() bool { return a.State == Moving || a.State == Aside }
+
+// HasNoName reports whether the kernel has dropped the name at its Place. A bearer that is set aside still counts as parked.
+func (a Alias) HasNoName() bool { return a.State == Vacated || a.IsSetAside() && !a.Roams }
 
 // IsLoose reports whether it was found by a handle, and has yet to be found by name.
 func (a Alias) IsLoose() bool { return a.Place == Place{} }
@@ -122,7 +135,7 @@ func NewNodes() *Nodes {
 	left, _ := lru.New[Place, time.Time](watchedPlaces) // fails only for a size below 1
 	offered, _ := lru.New[Place, offer](watchedPlaces)
 	// Serial numbers start anywhere, so that a handle from an earlier mount finds no other file.
-	return &Nodes{last: rand.Uint64N(1 << variantShift), aliases: map[uint64]*Alias{}, placed: map[Place]*Alias{}, lastAt: map[Place][]*Alias{},
+	return &Nodes{last: rand.Uint64N(1 << variantShift), aliases: map[uint64]*Alias{}, names: map[Place]name{}, links: map[paddock.Inode][]Place{},
 		latest: map[paddock.Inode]*Alias{}, open: map[paddock.Inode]*Alias{}, behind: map[paddock.Inode]*Alias{}, Left: left, offered: offered}
 }
 
@@ -164,7 +177,7 @@ func (n *Nodes) Found(attr *api.Attr, at Place) uint64 {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	a := n.placed[at]
+	a := n.names[at].dir
 	if latest := n.latest[attr.Inode]; latest != nil && latest.Roams && !latest.Pinned {
 		a = latest
 		n.offered.Add(at, offer{node: a.ID, when: time.Now()})
@@ -192,7 +205,7 @@ func (n *Nodes) FoundByHandle(node uint64, attr *api.Attr) uint64 {
 		a, node = latest, n.freeID(attr.Inode, aliasBit)
 	}
 	if a == nil {
-		a = &Alias{ID: node, Inode: attr.Inode, Vacated: true}
+		a = &Alias{ID: node, Inode: attr.Inode, State: Vacated}
 		n.aliases[node], n.latest[attr.Inode] = a, cmp.Or(latest, a)
 	}
 	a.Attr = *attr
@@ -221,7 +234,7 @@ func (n *Nodes) Get(node uint64) Alias {
 func (n *Nodes) At(at Place) Alias {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	if a := n.placed[at]; a != nil && !a.Vacated {
+	if a := n.names[at].dir; a != nil && !a.HasNoName() {
 		return *a
 	}
 	return Alias{}
@@ -231,7 +244,7 @@ func (n *Nodes) At(at Place) Alias {
 func (n *Nodes) Elsewhere(dir paddock.Inode, than Place) Alias {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	if a := n.latest[dir]; a != nil && a.Place != than && a.Place.Parent != LobbyNode && !a.Vacated && !a.Pinned {
+	if a := n.latest[dir]; a != nil && a.Place != than && a.Place.Parent != LobbyNode && !a.HasNoName() && !a.Pinned {
 		return *a
 	}
 	return Alias{}
@@ -258,7 +271,7 @@ func (n *Nodes) NodeOf(dir paddock.Inode) uint64 {
 func (n *Nodes) ToBring(dir paddock.Inode, to Place) Alias {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	latest, there := n.latest[dir], n.placed[to]
+	latest, there := n.latest[dir], n.names[to].dir
 	a := cmp.Or(n.behind[dir], latest)
 	if open := n.open[dir]; open != nil && !open.unlisted {
 		a = open
@@ -275,7 +288,7 @@ func (n *Nodes) ToBring(dir paddock.Inode, to Place) Alias {
 // LeaveBehind says whether the next look-up is to try again to bring an alias.
 func (n *Nodes) LeaveBehind(dir Alias, again bool) {
 	n.Update(dir.ID, func(a *Alias) {
-		if delete(n.behind, a.Inode); again && !a.Dead {
+		if delete(n.behind, a.Inode); again && a.State != Dead {
 			n.behind[a.Inode] = a
 		}
 	})
@@ -316,13 +329,13 @@ func (n *Nodes) Prefer(node uint64) {
 	})
 }
 
-// Children returns the directories that the kernel has in one. It looks at every alias.
+// Children returns the directories that the kernel has in one. It looks at every name.
 func (n *Nodes) Children(parent uint64) (children []Alias) {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	for at, a := range n.placed {
-		if at.Parent == parent && !a.Vacated {
-			children = append(children, *a)
+	for at, r := range n.names {
+		if at.Parent == parent && r.dir != nil && !r.dir.HasNoName() {
+			children = append(children, *r.dir)
 		}
 	}
 	return children
@@ -394,7 +407,7 @@ func (n *Nodes) Outlast(node uint64, attr api.Attr, err error) (api.Attr, error)
 func (n *Nodes) Vacate(at Place, node uint64) {
 	n.Update(node, func(a *Alias) {
 		if a.Place == at {
-			a.Vacated, a.Roams = true, false
+			a.State, a.Roams = max(a.State, Vacated), false
 		}
 	})
 }
@@ -408,20 +421,21 @@ func (n *Nodes) Parked(node uint64, spot Place) {
 	n.Update(node, func(a *Alias) {
 		n.Left.Add(a.Place, time.Now())
 		n.put(a, spot)
-		n.latest[a.Inode], a.Roams = a, true
+		if a.Roams = true; a.State != Dead {
+			n.latest[a.Inode], a.unlisted = a, false
+		}
 	})
 }
 
-// SetAside reports false if the directory has been found elsewhere meanwhile. A bearer still counts as parked.
+// SetAside reports false if the directory has been found elsewhere meanwhile.
 func (n *Nodes) SetAside(dir Alias, spot Place) (stayed bool) {
 	n.Update(dir.ID, func(a *Alias) {
-		if stayed = a.Place == dir.Place && a.Arrived.Equal(dir.Arrived) && !a.Dead; !stayed {
+		if stayed = a.Place == dir.Place && a.Arrived.Equal(dir.Arrived) && a.State != Dead; !stayed {
 			return
 		}
-		a.Aside, a.IsAside, a.Landed = spot, true, false
-		a.Steps++
-		if a.Vacated = !a.Roams; a.Vacated && n.placed[a.Place] == a {
-			delete(n.placed, a.Place)
+		a.Aside, a.State, a.Steps = spot, Moving, a.Steps+1
+		if !a.Roams && n.names[a.Place].dir == a {
+			n.edit(a.Place, func(r *name) { r.dir = nil })
 		}
 	})
 	return stayed
@@ -429,7 +443,11 @@ func (n *Nodes) SetAside(dir Alias, spot Place) (stayed bool) {
 
 // Land notes that the kernel has a node where it was set aside.
 func (n *Nodes) Land(node uint64, spot Place) {
-	n.Update(node, func(a *Alias) { a.Landed = a.Aside == spot })
+	n.Update(node, func(a *Alias) {
+		if a.State == Moving && a.Aside == spot {
+			a.State = Aside
+		}
+	})
 }
 
 // Stray returns the roaming alias that the kernel may have at a place, though it has been given another since.
@@ -513,55 +531,8 @@ func (n *Nodes) StandIn(attr *api.Attr) uint64 {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	a := n.add(attr.Inode, aliasBit|serialBit)
-	a.held, a.Attr, a.Vacated = 1, *attr, true
+	a.held, a.Attr, a.State = 1, *attr, Vacated
 	return a.ID
-}
-
-// Renamed follows a rename through this mount, in which the kernel moves its nodes itself.
-// wasFree says that the kernel is known to have found nothing at the target.
-func (n *Nodes) Renamed(from, to Place, flags uint32, wasFree bool) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if flags&unix.RENAME_EXCHANGE == 0 && from != to {
-		n.bury(to, wasFree)
-	}
-	putSource, putTarget := n.lift(from), n.lift(to)
-	putSource(to)
-	if flags&unix.RENAME_EXCHANGE != 0 {
-		putTarget(from)
-	}
-}
-
-// Removed follows an rmdir through this mount, after which the kernel's node is dead whichever directory was removed.
-func (n *Nodes) Removed(at Place) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.bury(at, false)
-}
-
-// bury empties a place whose node the kernel has marked as dead, so that it is not given again.
-// The request does not say which node that is. Its look-up may have found one that we have since taken to be gone from there.
-func (n *Nodes) bury(at Place, wasFree bool) {
-	for _, a := range slices.Clone(n.lastAt[at]) {
-		if hasLeft := a.IsAside && a.Landed || wasFree && a.Vacated; !hasLeft {
-			a.Dead = true
-			n.unplace(a)
-			n.Unlist(a)
-		}
-	}
-	delete(n.placed, at)
-}
-
-// lift empties a place, and returns a function that puts what it held at another.
-func (n *Nodes) lift(from Place) (put func(to Place)) {
-	dir := n.placed[from]
-	delete(n.placed, from)
-	return func(to Place) {
-		if dir != nil {
-			dir.Renames++
-			n.put(dir, to)
-		}
-	}
 }
 
 func (n *Nodes) Forget(node, replies uint64) {
@@ -579,15 +550,6 @@ func (n *Nodes) Forget(node, replies uint64) {
 	}
 	n.unplace(a)
 	n.Unlist(a)
-}
-
-func (n *Nodes) unplace(a *Alias) {
-	if n.placed[a.Place] == a {
-		delete(n.placed, a.Place)
-	}
-	if n.lastAt[a.Place] = slices.DeleteFunc(n.lastAt[a.Place], func(other *Alias) bool { return other == a }); len(n.lastAt[a.Place]) == 0 {
-		delete(n.lastAt, a.Place)
-	}
 }
 
 // Unlist keeps an alias from being found by its inode.
@@ -615,21 +577,6 @@ func (n *Nodes) freeID(inode paddock.Inode, kind uint64) uint64 {
 	}
 	n.last++
 	return kind | serialBit | n.last
-}
-
-func (n *Nodes) put(a *Alias, at Place) {
-	n.unplace(a)
-	n.lastAt[at] = append(n.lastAt[at], a)
-	if a.Place != at {
-		a.Steps, a.Former = a.Steps+1, a.Place
-	}
-	if a.IsAside || a.Vacated {
-		a.Arrived = time.Now()
-	}
-	a.Place, a.Vacated, a.IsAside, n.placed[at] = at, false, false, a
-	if parent := n.aliases[at.Parent]; parent != nil {
-		parent.Branched = true
-	}
 }
 
 // Expect marks a directory and those above it, and returns them.
