@@ -83,7 +83,7 @@ func TestANodeThatAnRmdirMayHaveKilledIsNotGivenAgain(t *testing.T) {
 		n := dentry.NewNodes()
 		dir := n.Get(n.Found(full, work))
 		beside(n, dir)
-		n.Removed(work)
+		n.Removed(work, full.Inode)
 		if n.ToBring(full.Inode, done).ID == dir.ID || n.Found(full, done) == dir.ID {
 			t.Errorf("beside %s, the dead node goes to the new one", name)
 		}

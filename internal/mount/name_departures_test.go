@@ -15,12 +15,12 @@ import (
 func TestWhoMayBeToldADirectorysOldName(t *testing.T) {
 	old, next := dentry.Place{Parent: fuse.FUSE_ROOT_ID, Name: "old"}, dentry.Place{Parent: fuse.FUSE_ROOT_ID, Name: "new"}
 	r := &request{ctx: &signalWatch{caller: 1}}
-	renamed := func(fs *filesystem) { fs.nodes.Renamed(old, next, 0, true) }
+	renamed := func(fs *filesystem) { fs.nodes.Renamed(old, next, 0, 0) }
 	stepped := func(fs *filesystem) { fs.trails.Step(r.thread(), old.Parent) }
 	movedOn := func(fs *filesystem) {
 		fs.nodes.SetAside(fs.nodes.At(next), dentry.Place{Parent: old.Parent, Name: "aside"})
 	}
-	removed := func(fs *filesystem) { fs.nodes.Removed(next) }
+	removed := func(fs *filesystem) { fs.nodes.Removed(next, dentry.Unknown) }
 	for name, c := range map[string]struct {
 		events []func(*filesystem)
 		told   bool

@@ -118,12 +118,14 @@ func (p *pin) isSettled() bool {
 
 // rename makes a rename, and pins its names if either is a directory's.
 func (fs *filesystem) rename(r *request, from, to dentry.Place, request api.RenameRequest) error {
-	last := fs.trails.Of(r.thread()).Latest
-	wasFree := request.Flags&unix.RENAME_NOREPLACE != 0 || last.At == to && last.Inode == 0
+	found := fs.foundAt(r, to)
+	if request.Flags&unix.RENAME_NOREPLACE != 0 {
+		found = 0
+	}
 	move := func() error {
 		err := fs.client.Rename(r.ctx, r.caller, request)
 		if err == nil {
-			fs.nodes.Renamed(from, to, request.Flags, wasFree)
+			fs.nodes.Renamed(from, to, request.Flags, found)
 		}
 		return err
 	}

@@ -93,23 +93,35 @@ func (rs retries) follow(by proc.Thread, name schema.Link, foundDir bool) *api.A
 // empty makes a change after which the kernel marks the directory that it has at a place as removed, so that it lists as empty for good.
 // If that is the wrong one, the server says ESTALE, which has the kernel look again.
 //
-// A second try has no such way out, so it is not checked. One that is slow gets EBUSY instead, if the wrong directory is open.
+// A second try has no such way out, so it is not checked, unless the kernel's directory is open. It then gets EBUSY.
 func (fs *filesystem) empty(r *request, at dentry.Place, change func(believed paddock.Inode) error) error {
-	name, dir := schema.Link{Dir: fs.nodes.Inode(at.Parent), Name: at.Name}, fs.nodes.At(at)
+	name, believed := schema.Link{Dir: fs.nodes.Inode(at.Parent), Name: at.Name}, fs.nodes.At(at).Inode
+	if found := fs.foundAt(r, at); fs.nodes.IsOpen(found) { // it may have been taken to be gone since
+		believed = found
+	}
 	last, _ := fs.retries.emptying.Peek(r.thread())
 	fs.retries.emptying.Remove(r.thread())
-	if fs.retries.underWay(r.thread()) || last == name && dir.Opens == 0 {
+	second := fs.retries.underWay(r.thread()) || last == name
+	if second && !fs.nodes.IsOpen(believed) {
 		return change(0)
 	}
-	err := change(dir.Inode)
+	err := change(believed)
 	switch {
-	case dir.ID == 0 || !errors.Is(err, syscall.ESTALE):
-	case last == name:
+	case believed == 0 || !errors.Is(err, syscall.ESTALE):
+	case second:
 		return syscall.EBUSY
 	default:
 		fs.retries.emptying.Add(r.thread(), name)
 	}
 	return err
+}
+
+// foundAt returns what the caller's rmdir or rename has found at the name that it is to empty.
+func (fs *filesystem) foundAt(r *request, at dentry.Place) paddock.Inode {
+	if last := fs.trails.Of(r.thread()).Latest; last.At == at {
+		return last.Inode
+	}
+	return dentry.Unknown
 }
 
 // walkAndKeep is the look-up of a second try. It holds a file open for a while, so that the rest of the call cannot find it freed.

@@ -222,7 +222,7 @@ func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name stri
 	at := dentry.Place{Parent: in.NodeId, Name: name}
 	err := fs.empty(&r, at, func(believed paddock.Inode) error { return fs.client.Rmdir(r.ctx, r.caller, r.inode, name, believed) })
 	if err == nil {
-		fs.nodes.Removed(at)
+		fs.nodes.Removed(at, fs.foundAt(&r, at))
 	}
 	return r.endChange(err)
 }

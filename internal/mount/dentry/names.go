@@ -89,14 +89,17 @@ func (n *Nodes) ForgetFile(file paddock.Inode) {
 	}
 }
 
+// Unknown is for what the kernel found at a name, if its look-up was not heard.
+const Unknown = ^paddock.Inode(0)
+
 // Renamed follows a rename through this mount, in which the kernel moves its nodes itself.
-// wasFree says that the kernel is known to have found nothing at the target.
-func (n *Nodes) Renamed(from, to Place, flags uint32, wasFree bool) {
+// found is what the kernel found at the target, or 0.
+func (n *Nodes) Renamed(from, to Place, flags uint32, found paddock.Inode) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	exchanges := flags&unix.RENAME_EXCHANGE != 0
 	if !exchanges && from != to {
-		n.bury(to, wasFree)
+		n.bury(to, found)
 	}
 	source, target := n.names[from], n.names[to]
 	move := func(moved name, to Place) {
@@ -111,10 +114,10 @@ func (n *Nodes) Renamed(from, to Place, flags uint32, wasFree bool) {
 }
 
 // Removed follows an rmdir through this mount, after which the kernel's node is dead whichever directory was removed.
-func (n *Nodes) Removed(at Place) {
+func (n *Nodes) Removed(at Place, found paddock.Inode) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.bury(at, false)
+	n.bury(at, found)
 }
 
 // The methods below need the lock.
@@ -157,9 +160,9 @@ func (n *Nodes) unplace(a *Alias) {
 
 // bury empties a place whose node the kernel has marked as dead, so that it is not given again.
 // The request does not say which node that is. Its look-up may have found one that we have since taken to be gone from there.
-func (n *Nodes) bury(at Place, wasFree bool) {
+func (n *Nodes) bury(at Place, found paddock.Inode) {
 	for _, a := range slices.Clone(n.names[at].dirs) {
-		if hasLeft := a.State == Aside || wasFree && a.HasNoName(); !hasLeft {
+		if hasLeft := a.State == Aside || a.HasNoName() && found != Unknown && found != a.Inode; !hasLeft {
 			a.State = Dead
 			n.unplace(a)
 			n.Unlist(a)

@@ -311,6 +311,13 @@ func (n *Nodes) Open(node uint64) (allowed bool) {
 	return allowed
 }
 
+// IsOpen reports whether a directory is.
+func (n *Nodes) IsOpen(dir paddock.Inode) bool {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.open[dir] != nil
+}
+
 // Close undoes Open.
 func (n *Nodes) Close(node uint64) {
 	n.Update(node, func(a *Alias) {
