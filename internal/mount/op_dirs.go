@@ -9,7 +9,11 @@ import (
 
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/fusedev"
+	"github.com/paddockfs/paddock/internal/wait"
 )
+
+// closePatience is how long the open of a directory waits for the close of its other node.
+const closePatience = 2 * time.Second
 
 // An openDir takes one request at a time.
 type openDir struct {
@@ -24,8 +28,11 @@ type openDir struct {
 
 func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
-	if !fs.nodes.Open(in.NodeId) {
-		return r.end(unix.ESTALE) // the kernel checks the name again, which holds no lock, and so can bring back the node that is open
+	for second := fs.retries.underWay(r.thread()); !fs.nodes.Open(in.NodeId); {
+		// ESTALE has the kernel check the name again, which can bring back the node that is open. A second try can only wait for its close.
+		if !second || time.Since(r.ctx.began) > closePatience || !wait.For(r.ctx, lookPause) {
+			return r.end(unix.ESTALE)
+		}
 	}
 	dir, err := fs.client.OpenDir(r.ctx, r.caller, r.inode)
 	if err == nil {
