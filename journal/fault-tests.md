@@ -283,8 +283,8 @@ It found the changes to the write intent's and the trash's tests as strict as be
 | `finished-file-is-moved`, `synced-file-is-moved-after-a-chmod` | **Looser:** they no longer end a file's writing by `syncfs`, since a task's `syncfs` for a checkpoint vouched for its half frame. `open-copy-keeps-a-file-unfinished` demands that refusal. A second reading agreed that the rule forces it. |
 | `TestTwoMountsActAsOneFilesystem`, "holes are found and punched" | It zeroed a range of 1 TiB, which reservations now refuse, and so failed in the checks. It demands that refusal, and that the file is unchanged by it. Small ranges are zeroed and a terabyte is punched, with the same assertions after them. The author of reservations did not make this change, and nobody else has read it. |
 | `TestSimulationMissesEachSafeguard` | It gave up after eight failed schedules. With the epoch check taken out, fsck's new rule about write intents complained first in seven of those, so the judge's complaint was not seen, and the checks failed at `18559ce`. It demands the same complaints from the same 2,000 seeds, but now goes on until it has one. That came within about 125 seeds in three runs of three. **Looser** in how long it may look, and nobody else has read the change. |
-| `killed-writes-offset-outlasts-a-pwrite` | Unchanged, but moved from `cases/quick` to the expected failures. It failed in the checks at `04e3933`, and then in 2 runs of 8. **This is an open bug,** and its cause has not been traced. |
-| `killed-records-through-the-pages-are-whole` | Unchanged, but out of `cases/quick`, since it provokes a race. In the same checks a call got `EIO` once, and it then held 8 of 8. The likely cause is the 250 ms that a killed caller's write may wait, which was not traced. |
+| `killed-writes-offset-outlasts-a-pwrite` | Unchanged, but moved from `cases/quick` to the expected failures. It failed in the checks at `04e3933`, and then in 2 runs of 8. It has since been [traced and cured](decisions/killed-writes.md). |
+| `killed-records-through-the-pages-are-whole` | Unchanged, but out of `cases/quick`, since it provokes a race. In the same checks a call got `EIO` once, and it then held 8 of 8. The likely cause is the 250 ms that a killed caller's write may wait, which [a later trace confirmed, beside a second cause](decisions/killed-writes.md). |
 | The simulation's mix `backups` | Seed 209 failed in the same checks, and in 10 of 63 repeats: a block server was missing from `status` after the restore. The backup had been taken during an order to remove it, and the restore brought that order back in 32 of 32 runs. The cluster rightly carried it out. So the schedule now calls that order off again, as the fault's own end does, and then demands the same health. 128 of 128 repeats pass. Nobody else has read the change. |
 | `death-of-a-read-only-mapper-fails-no-fsync` | Unchanged, but out of `cases/quick`. It gave its false `EIO` once in the checks, at a load of 200 on 32 cores. The mount gives its search of `/proc` 2 s, and then takes a map for writable. That is the likely cause, and was not traced. So the case watches the clock, and the known issues say so. |
 

@@ -9,6 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 func lockOf(in *fuse.LkIn) schema.Lock {
@@ -67,13 +68,12 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 		}
 	}
 	var err error
-	endCall := f.lockCalls.begin(in.Owner)
 	if wait {
 		err = f.Lock(r.ctx, lockOf(in), cancel)
 	} else {
 		err = f.TryLock(r.ctx, lockOf(in))
 	}
-	if overtaken := endCall(); err == nil && fs.lostItsDescriptor(&r, in, overtaken) {
+	if err == nil && in.LkFlags&fuse.LK_FLOCK == 0 && fs.lostItsDescriptor(&r, f, in.Owner) {
 		err = cmp.Or[error](f.DropLocks(r.ctx, in.Owner), syscall.EBADF)
 	}
 	if err == nil {
@@ -83,51 +83,43 @@ func (fs *filesystem) setLock(cancel <-chan struct{}, in *fuse.LkIn, wait bool) 
 	return r.endChange(err)
 }
 
-// lostItsDescriptor reports whether a POSIX lock's descriptor was closed during the call. The kernel then says EBADF,
+// lostItsDescriptor reports whether the descriptor of an fcntl(2) has ceased to be one of this open file during the call. The kernel then says EBADF,
 // and drops the process's locks without telling us. Ask once the lock is taken: a later close will drop it by its FLUSH.
 //
-// Of a caller whose call is hidden we know only whether a close overtook the call. That may have been of a duplicate,
-// but a refusal is then at least true to what is held.
-func (fs *filesystem) lostItsDescriptor(r *request, in *fuse.LkIn, overtaken bool) bool {
-	if in.LkFlags&fuse.LK_FLOCK != 0 {
+// So only an owner that has already closed some descriptor of the open file is in doubt. If its descriptor cannot be examined,
+// the call is refused, which is at least true to what is held.
+func (fs *filesystem) lostItsDescriptor(r *request, f *openFile, owner uint64) bool {
+	if !f.lockCalls.mayHaveClosed(owner) {
 		return false
 	}
 	call, _ := fs.callIn(r)
-	if call.Number < 0 {
-		return overtaken
+	if call.TakesOpenFileLock() {
+		return false
 	}
-	return call.TakesPOSIXLock() && r.thread().HasClosed(uint32(call.Args[0]), uint64(r.inode))
+	d, open := r.thread().Descriptor(uint32(call.Args[0]))
+	return call.Number < 0 || !open || d.File != (proc.File{Device: fs.number, Inode: uint64(r.inode)}) || fs.handleBehind(d) != f.Handle
 }
 
-// lockCalls are the calls that are taking a lock through one handle.
+// maxClosers bounds the owners that are remembered for one open file. Each child that inherits it is one.
+const maxClosers = 1024
+
+// lockCalls are the owners of locks that have closed a descriptor of one open file.
 type lockCalls struct {
-	mu    sync.Mutex
-	calls []*lockCall
-}
-
-type lockCall struct {
-	owner     uint64
-	overtaken bool // its owner has closed a descriptor of the handle
-}
-
-func (cs *lockCalls) begin(owner uint64) (end func() (overtaken bool)) {
-	call := &lockCall{owner: owner}
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	cs.calls = append(cs.calls, call)
-	return func() bool {
-		cs.mu.Lock()
-		defer cs.mu.Unlock()
-		cs.calls = slices.DeleteFunc(cs.calls, func(c *lockCall) bool { return c == call })
-		return call.overtaken
-	}
+	mu     sync.Mutex
+	owners []uint64
 }
 
 // closed must come before the owner's locks are dropped.
 func (cs *lockCalls) closed(owner uint64) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	for _, call := range cs.calls {
-		call.overtaken = call.overtaken || call.owner == owner
+	if len(cs.owners) < maxClosers && !slices.Contains(cs.owners, owner) {
+		cs.owners = append(cs.owners, owner)
 	}
+}
+
+func (cs *lockCalls) mayHaveClosed(owner uint64) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	return len(cs.owners) == maxClosers || slices.Contains(cs.owners, owner)
 }

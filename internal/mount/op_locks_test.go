@@ -15,20 +15,41 @@ import (
 
 func TestALockThatGivesEBADFIsNotHeld(t *testing.T) {
 	t.Parallel()
-	c, lock := smallCluster(t), unix.Flock_t{Type: unix.F_WRLCK}
+	c := smallCluster(t)
+	loseDescriptorOfLock(t, c, unix.Close)
+	loseDescriptorOfLock(t, c, func(fd int) error { // the same file is opened again under that number
+		t.Cleanup(func() { unix.Close(fd) })
+		return unix.Dup3(int(open(t, c.Mount(1), "f", os.O_RDWR).Fd()), fd, unix.O_CLOEXEC)
+	})
+}
+
+func loseDescriptorOfLock(t *testing.T, c *clustertest.Cluster, lose func(fd int) error) {
+	t.Helper()
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
 	holder := open(t, c.Mount(2), "f", os.O_CREATE|os.O_RDWR)
 	must(t, unix.FcntlFlock(holder.Fd(), unix.F_SETLK, &lock))
 	fd, err := unix.FcntlInt(open(t, c.Mount(1), "f", os.O_RDWR).Fd(), unix.F_DUPFD_CLOEXEC, 1000) // a number that no other test will take
 	must(t, err)
 	var calls sync.WaitGroup
 	begin(t, &calls, unix.SYS_FCNTL, func() { err = unix.FcntlFlock(uintptr(fd), unix.F_SETLKW, &lock) })
-	must(t, unix.Close(fd))
+	must(t, lose(fd))
 	must(t, unix.FcntlFlock(holder.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_UNLCK}))
 	calls.Wait()
 	if err != unix.EBADF {
 		t.Fatalf("the call gave %v", err)
 	}
 	must(t, unix.FcntlFlock(holder.Fd(), unix.F_SETLK, &lock))
+}
+
+func TestALockOutlastsAnEarlierCloseOfADuplicate(t *testing.T) {
+	t.Parallel()
+	c, lock := smallCluster(t), unix.Flock_t{Type: unix.F_WRLCK}
+	holder := open(t, c.Mount(1), "f", os.O_CREATE|os.O_RDWR)
+	duplicate, err := unix.FcntlInt(holder.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	must(t, errors.Join(err, unix.Close(duplicate), unix.FcntlFlock(holder.Fd(), unix.F_SETLK, &lock)))
+	if err := unix.FcntlFlock(open(t, c.Mount(2), "f", os.O_RDWR).Fd(), unix.F_SETLK, &lock); err != unix.EAGAIN {
+		t.Errorf("a rival's lock gave %v", err)
+	}
 }
 
 func TestALockLowersTheSizeThatTheKernelHolds(t *testing.T) {

@@ -47,5 +47,7 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	fs.between(r.inode, 0) // the kernel holds the inode's lock
 	f.record.Locked()
 	fs.handBack(&r, f, true)
-	return r.endChange(cmp.Or(f.record.TakeStores(r.ctx, 0, math.MaxInt64), f.Sync(r.ctx)))
+	err := cmp.Or(f.record.TakeStores(r.ctx, 0, math.MaxInt64), f.Sync(r.ctx))
+	fs.noteSync(&r, f, err)
+	return r.endChange(err)
 }

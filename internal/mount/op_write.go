@@ -46,6 +46,9 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 		err = fs.checkOffset(r, f, call, &part)
 	}
 	synced := in.Flags&syscall.O_DSYNC != 0
+	if part.Call != nil && !call.IsCounted() {
+		fs.doubtUnseen(r.thread(), f, &part, in.Unique, synced)
+	}
 	if !f.direct && err == nil {
 		taken := fs.watchPaged(r, f, call, &part, synced)
 		defer func() { taken(err) }()
@@ -74,7 +77,7 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	}
 	fs.between(r.inode, 0)
 	if err = f.SyncWrite(r.ctx); err != nil { // no FSYNC follows a direct write
-		f.synced.giveUp(part.Offset, r.thread().IsKilled())
+		f.giveUp(r.thread(), call, &part, err)
 	}
 	return err
 }

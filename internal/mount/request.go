@@ -28,6 +28,7 @@ type request struct {
 }
 
 func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) request {
+	fs.doubtWithdrawnPages()
 	caller := proc.Thread(header.Pid)
 	if !fusedev.MayFollowStep(header) {
 		fs.trails.Leave(caller)

@@ -21,39 +21,75 @@ import (
 type lag struct {
 	left []uint64 // where the kernel may have left it
 	end  uint64
+	// syncer, if not 0, has written all its bytes through the pages, and has yet to be told that they are synced. The offset lags only if it dies first.
+	syncer proc.Thread
 	// stuck says that the last try reached no descriptor of the open file.
 	stuck atomic.Bool
+	// refused says that a write has met it, and moved that it has been mended since. The kernel does not lock the offset of an open file
+	// that only one thread has. So that thread's next try may have read the offset before the mender moved it, and is refused too.
+	refused, moved atomic.Bool
 }
 
 func (l *lag) isAt(offset uint64) bool { return offset != l.end && slices.Contains(l.left, offset) }
+
+// lagging returns nil if the offset is where it belongs.
+func (s *syncedCall) lagging() *lag {
+	if l := s.lag.Load(); l != nil && (l.syncer == 0 || l.syncer.IsDying()) {
+		return l
+	}
+	return nil
+}
+
+// noteSync is giveUp for the answer to an FSYNC, which ends a synced write through the pages.
+func (fs *filesystem) noteSync(r *request, f *openFile, err error) {
+	if f.direct || !f.syncs && f.synced.lag.Load() == nil {
+		return
+	}
+	if err == nil || !r.thread().IsKilled() {
+		if l := f.synced.lag.Load(); l != nil && l.syncer != 0 && l.syncer == r.thread() {
+			f.synced.lag.CompareAndSwap(l, nil)
+		}
+	} else if call, _ := fs.callIn(r); call.Buffers() == 0 && !call.NamesOffset() && call.Number != unix.SYS_FSYNC && call.Number != unix.SYS_FDATASYNC {
+		_ = f.Abandon(err)
+	}
+}
 
 // menderPause lets the mender queue for the offset's lock, which the refused caller holds. It only spares that caller more tries.
 const menderPause = time.Millisecond
 
 var errLags = errors.New("the file's offset lies within the write of a killed process, and cannot be moved")
 
-// abandon notes that the kernel has left the offset there, and will send no more of the call. It needs mu.
-func (s *syncedCall) abandon(left uint64) {
+// abandon notes that the kernel will send no more of the call. It needs mu.
+func (s *syncedCall) abandon() {
 	if s.seeks && s.arrived > 0 && s.taken > s.arrived {
-		s.lag.Store(&lag{left: []uint64{left}, end: s.next.offset + s.taken - s.arrived})
+		s.lag.Store(&lag{left: []uint64{s.next.offset}, end: s.next.offset + s.taken - s.arrived})
 	}
 	s.arrived = 0
 }
 
-// giveUp is for a part at that offset which could not be published. A caller that lives is told so, and rightly finds the offset unmoved.
-func (s *syncedCall) giveUp(offset uint64, killed bool) {
+// giveUp is for a direct part that is in the draft and could not be published. A caller that lives is told so, and rightly finds the offset unmoved.
+// After a kill the publication goes on. If the call is unseen, so that it may or may not go by the offset, the file's writers fail instead.
+func (f *openFile) giveUp(caller proc.Thread, call proc.Call, part *client.Part, cause error) {
+	s := &f.synced
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if killed {
-		s.abandon(offset)
+	end := part.Offset + uint64(len(part.Data))
+	if s.arrived > 0 {
+		end += s.taken - s.arrived
 	}
-	s.arrived = 0
+	switch s.arrived = 0; {
+	case part.Append || call.NamesOffset() || !caller.IsKilled():
+	case call.Buffers() > 0:
+		s.lag.Store(&lag{left: []uint64{part.Offset}, end: end})
+	default:
+		_ = f.Abandon(cause)
+	}
 }
 
 // noteIfOver abandons a call that has returned before its last part came. It needs mu.
 func (fs *filesystem) noteIfOver(s *syncedCall) {
 	if s.arrived > 0 && fs.countHasMoved(s.next.thread, s.next.serial) {
-		s.abandon(s.next.offset)
+		s.abandon()
 	}
 }
 
@@ -62,11 +98,11 @@ func (fs *filesystem) checkOffset(r *request, f *openFile, call proc.Call, part 
 	s := &f.synced
 	s.mu.Lock()
 	if r.thread() != s.next.thread { // a write holds the file's lock from its first part to its last
-		s.abandon(s.next.offset)
+		s.abandon()
 	}
 	fs.noteIfOver(s)
 	s.mu.Unlock()
-	l := s.lag.Load()
+	l := s.lagging()
 	switch {
 	case l == nil || part.Append || call.NamesOffset():
 		return nil
@@ -75,6 +111,10 @@ func (fs *filesystem) checkOffset(r *request, f *openFile, call proc.Call, part 
 			s.lag.CompareAndSwap(l, nil)
 		}
 		return nil
+	}
+	if l.refused.Store(true); l.moved.Load() {
+		s.lag.CompareAndSwap(l, nil)
+		return syscall.EINTR
 	}
 	stuck := l.stuck.Load()
 	if s.mending.TryLock() {
@@ -97,7 +137,7 @@ func (fs *filesystem) mendOffset(f *openFile) {
 		fs.noteIfOver(s)
 		s.mu.Unlock()
 	}
-	if s.lag.Load() != nil {
+	if s.lagging() != nil {
 		s.mending.Lock()
 		defer s.mending.Unlock()
 		fs.mend(f)
@@ -106,8 +146,8 @@ func (fs *filesystem) mendOffset(f *openFile) {
 
 // mend seeks through a copy of some process's descriptor. It needs f.synced.mending.
 func (fs *filesystem) mend(f *openFile) {
-	l := f.synced.lag.Load()
-	if l == nil {
+	l := f.synced.lagging()
+	if l == nil || l.moved.Load() {
 		return
 	}
 	for d := range proc.AllDescriptors() {
@@ -122,11 +162,11 @@ func (fs *filesystem) mend(f *openFile) {
 			if err == nil && l.isAt(uint64(at)) {
 				_, err = unix.Seek(fd, int64(l.end), unix.SEEK_SET)
 			}
-			if err == nil {
+			if l.moved.Store(err == nil); err == nil && !l.refused.Load() {
 				f.synced.lag.CompareAndSwap(l, nil)
 			}
 		})
-		if f.synced.lag.Load() != l {
+		if l.moved.Load() || f.synced.lag.Load() != l {
 			return
 		}
 	}

@@ -14,9 +14,9 @@ import (
 // The kernel sends no more parts of a write once its caller is killed. The rest of a direct one is in the draft by then (write_synced.go).
 // That of a write through the pages must not be, since the pages would lack it. So the mount keeps a copy of the rest. If the call
 // ends early and its caller is dying, the mount writes that copy before anything else happens to the file, and has the pages dropped.
-// A call of over maxPartBytes has no copy. If it is killed it is dropped, and fails the file's writers.
+// A call of over maxPartBytes has no copy. If it is killed it is dropped, and fails the file's writers. So is one whose length cannot be seen: see doubtUnseen in write_calls.go.
 
-// A pagedCall is a write through the pages of which the kernel has more to send, if only an FSYNC. A file has one at most, since it holds the file's lock.
+// A pagedCall is a write through the pages of which the kernel has more to send. A file has one at most, since it holds the file's lock.
 type pagedCall struct {
 	file   *openFile
 	thread proc.Thread
@@ -70,9 +70,12 @@ func (fs *filesystem) watchPaged(r *request, f *openFile, call proc.Call, part *
 	return func(err error) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		if err == nil && c.left <= length && c.syncs {
+			f.synced.lag.Store(&lag{left: []uint64{c.start}, end: part.Offset + length, syncer: c.thread})
+		}
 		switch {
-		case err == nil && (c.left > length || c.syncs):
-			c.left, c.rest.Offset = c.left-min(length, c.left), part.Offset+length
+		case err == nil && c.left > length:
+			c.left, c.rest.Offset = c.left-length, part.Offset+length
 			c.rest.Data = c.rest.Data[min(length, uint64(len(c.rest.Data))):]
 			fs.pagedCalls.Store(f.Inode(), c)
 		case err == nil || !c.thread.IsKilled(): // a caller that lives gets a true count
@@ -115,16 +118,14 @@ func (fs *filesystem) endPagedCall(c *pagedCall) {
 	defer c.mu.Unlock()
 	f, from, to := c.file, c.rest.Offset, c.rest.Offset+c.left
 	defer fs.pagedCalls.CompareAndDelete(f.Inode(), c)
-	if fs.pagedCallOf(f.Inode()) != c || c.left > 0 && !(c.copied.Load() && f.Continues(&c.rest)) || !c.thread.IsDying() {
+	if fs.pagedCallOf(f.Inode()) != c || !c.copied.Load() || !f.Continues(&c.rest) || !c.thread.IsDying() {
 		return
 	}
-	if c.left > 0 {
-		ctx, cancel := context.WithTimeout(context.Background(), fs.client.Patience())
-		defer cancel()
-		if err := f.record.Bypass(from, to, func() error { return f.WritePart(ctx, c.rest) }); err != nil {
-			_ = f.Abandon(err) // each of the file's writers hears of it
-			return
-		}
+	ctx, cancel := context.WithTimeout(context.Background(), fs.client.Patience())
+	defer cancel()
+	if err := f.record.Bypass(from, to, func() error { return f.WritePart(ctx, c.rest) }); err != nil {
+		_ = f.Abandon(err) // each of the file's writers hears of it
+		return
 	}
 	if c.syncs {
 		f.synced.lag.Store(&lag{left: []uint64{c.start, from}, end: to})
@@ -140,4 +141,26 @@ func (fs *filesystem) between(inode paddock.Inode, thread uint32) {
 		fs.endPagedCall(c)
 	}
 	fs.client.Between(inode, thread)
+}
+
+// doubtWithdrawnPages comes before each request. A write fills the kernel's pages before it asks. If it is then withdrawn, Linux 7.3 keeps those beyond
+// the end of the file as valid, and shows them once another node has written there. Nothing says which file it was, so each that is written that way is recalled.
+func (fs *filesystem) doubtWithdrawnPages() {
+	fs.device.HeedWithdrawals(func() {
+		for _, f := range fs.files.all() {
+			if !f.direct && fs.mapsDirectFiles { // older kernels discard those pages
+				f.record.DoubtPages()
+			}
+		}
+	})
+}
+
+// Lock finishes a killed write as soon as it has the file's lock. A recall would otherwise end that call in the client first, which would find it torn.
+func (e *evicter) Lock(inode paddock.Inode, locked func()) (taken bool) {
+	return e.kernel.Lock(inode, func() {
+		if c := e.pagedCallOf(inode); c != nil {
+			e.endPagedCall(c)
+		}
+		locked()
+	})
 }

@@ -101,6 +101,9 @@ func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part) error 
 
 	// A filesystem that is stacked on this one may be writing other bytes than its caller's.
 	follows := s.write.Has(s.taken, part.Data)
+	if follows {
+		part.Call.Torn = nil // no kill can keep the rest out
+	}
 	buffer := make([]byte, min(s.write.Length()-s.arrived, maxPartBytes))
 	for !fs.device.Severed() { // after which the caller moves on, and its memory may change
 		if len(part.Data) == 0 {

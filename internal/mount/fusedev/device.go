@@ -115,8 +115,9 @@ type Device struct {
 	guard    guard
 	tripwire *tripwire // may be nil
 
-	retrievals retrievals
-	stopped    chan struct{} // closed once Serve reads no more
+	withdrawals withdrawals
+	retrievals  retrievals
+	stopped     chan struct{} // closed once Serve reads no more
 	// reservesName leaves reservedName to go-fuse, for a process that must poll its own mount.
 	reservesName bool
 }
@@ -240,6 +241,7 @@ func (d *Device) whyStopped(buffer []byte) (err error) {
 
 // dispatch gives the request to an idle worker, whose stack has already grown, or to a new one.
 func (d *Device) dispatch(r request) {
+	d.withdrawals.note(r.header())
 	if r.header().Opcode == opNotifyReply {
 		d.retrievals.deliver(r)
 		return

@@ -34,6 +34,12 @@ func (p Process) Descriptors() (found []Descriptor) {
 	return found
 }
 
+// Descriptor returns the one that the thread has under that number, if that is of a regular file.
+func (t Thread) Descriptor(number uint32) (Descriptor, bool) {
+	d, err := describe(int(t), int(number))
+	return d, err == nil
+}
+
 var errIrregular = errors.New("it is not a regular file")
 
 // describe also finds a FUSE inode that the kernel has given up, as it does that of a lost lock at a rejoin.
@@ -119,7 +125,10 @@ func (d Descriptor) IsSetAside(originals []Descriptor) bool {
 
 // Copy gives the calling thread a descriptor of the same open file.
 func (d Descriptor) Copy() (int, error) {
-	process, err := unix.PidfdOpen(d.pid, 0)
+	process, err := unix.PidfdOpen(d.pid, unix.O_EXCL) // PIDFD_THREAD
+	if err == unix.EINVAL {                            // before Linux 6.9 only a first thread can be named
+		process, err = unix.PidfdOpen(int(d.Holder().Leader()), 0)
+	}
 	if err != nil {
 		return -1, err
 	}

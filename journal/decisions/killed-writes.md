@@ -1,0 +1,61 @@
+# What a kill leaves behind
+
+Six faults around killed writes, and one around locks. Three were known, and the others turned up while we traced those. The runs were on Linux 7.3 unless they say otherwise.
+
+## A write inside a killed one
+
+`killed-writes-offset-outlasts-a-pwrite` failed in about one run of four. The kernel locks an open file's offset only if that file has several holders. Once the killed job had gone, the survivor was the only one.
+It was refused, tried again, and read the old offset without the lock. The mender then took its copy of the descriptor, moved the offset and forgot the lag, and the request that was on its way landed at the old place.
+We found this by reading `fdget_pos`. A lag that has refused a write now refuses one more after it is mended. The case failed in 1 run of 8 before, and in 0 of 40 after.
+
+## A write that is killed in its sync
+
+We paused the servers to trace a false `EIO`, and found lines written over a whole record. A killed caller's wait ends after 250 ms, the call fails, and the kernel leaves the offset at its start. But the publication goes on.
+That held for a plain direct `O_SYNC` write too. The lag is now noted whenever such a wait is given up. If the call is unseen, the file's writers fail instead. `write-killed-in-its-sync-leaves-the-offset-at-its-end` failed each time before.
+
+One form is left, by reading: an unseen `O_SYNC` write through the pages, at a shared offset, that is killed between its last part and its `FSYNC` just after a probe has taken the file's lock.
+
+## A write whose length cannot be seen
+
+We knew that a write by io_uring could be left in part through the pages. The new case showed that a direct one could too: 4,044,481 bytes after writes of 3,000,000.
+
+| Option | Outcome |
+|---|---|
+| Refuse each unseen write that may have another part | Not built. On 6.1 that is every write through `O_RDWR` that ends on a page boundary. |
+| Read the length from the ring | Not built. The entry may have been overwritten. |
+| Drop the call whenever its thread is dying at its end | Not built. A program that writes and exits without `close` would lose a write that had succeeded. |
+| **Drop it if its thread is dying and it may have lost a part** | 0 of 36 files wrong in each of 8 runs, and in 2 on an emulated 6.1. |
+
+The kernel numbers a request before it withdraws it, so a killed part leaves a gap in the numbers (`fusedev/withdrawals.go`). The kernel can also stop without a request, if it must page in the caller's buffer.
+A fatal signal after a full part therefore counts too. We found no trace of that second way when the process ends by its own `exit`, or when a direct write has several buffers, so the manual lists it beside buffers that are not mapped.
+
+It costs a false error where a finished write meets those signs, which `docs/races.md` describes. An ordinary write pays nothing.
+
+## Pages that no request announced
+
+About one turn in 400 of `killed-records-through-the-pages-are-whole` read bytes that the file did not have. A trace of the requests showed that the kernel never asked for those pages.
+Linux 6.1 and 6.12 mark the pages of a failed write as invalid. 7.3 keeps those beyond the file's end, and the notice that raises the size brings them into the file. `killed-write-that-is-never-sent-shows-no-bytes` shows it each time.
+
+We first raised the size by a `stat` in place of the notice, and the pages stayed. Now each gap in the numbers recalls the files that are written through the pages, which from 6.6 are only those with `O_SYNC` in a process that has an io_uring.
+A gap shows only with the next request. A `read` makes one first, and so does the killed process's exit. A map that touches the page before either, just after another node's write, could still see it.
+
+## The false `EIO`
+
+It has two causes. With the mount and the block servers paused for 270 ms at a time, a killed caller's part gave up its wait, which fails the file's writers as the manual says. That stays.
+The second was a recall that took the file's lock and ended the call in the client before the mount had written its copy of the rest. The new recalls made that fail 12 runs of 12. Whoever takes the lock now finishes the call first: 0 of 18 runs of 200 turns.
+
+## A seek to where the kernel left the offset
+
+`fuse_file_llseek` sends no request for `SEEK_SET` or `SEEK_CUR`, and `vfs_setpos` changes nothing if the offset is the same. So a process that has sought to that place looks just like one that has not, and one of the two is served wrongly.
+
+| Option | Who is served wrongly |
+|---|---|
+| Leave the offset, and refuse writes there | Everybody who shares it. `{ job; echo END; } >log` loses each later line with `EIO`. `lseek` and `read` still go by the false offset, and `lseek` cannot be refused. |
+| **Move it** | Only a process that seeks to that very byte before the killed one has closed its descriptor. |
+
+No error can reach the seek, so we kept the second. `seek-into-a-killed-write-stays` shows it. Nobody else has checked this proof.
+
+## A lock that outlasted its `EBADF`
+
+After a lock is granted, the kernel checks that the descriptor is still of the same open file. If not, it drops the locks without a request. The mount compared only the inode.
+It now remembers which owners have closed a descriptor of each open file. Only such an owner's descriptor is examined, by a test of a lock through a copy, whose request names the open file. Any other lock is spared two looks in `/proc`.
