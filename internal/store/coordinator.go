@@ -46,7 +46,7 @@ func (id txID) key(p paddock.Partition, table byte) kv.Key {
 	return ownKey(p, table, rest...)
 }
 
-func (l *leader) coordinate(ctx context.Context, request commitRequest, entered pass) error {
+func (l *leader) coordinate(ctx context.Context, request commitRequest, entered pass, began time.Time) error {
 	home, others := &request.Parts[0], request.Parts[1:]
 	ready := func(p *part) error {
 		return l.store.clear(ctx, &partRequest{Part: *p, Ticket: request.Ticket, Origin: request.Origin})
@@ -70,7 +70,7 @@ func (l *leader) coordinate(ctx context.Context, request commitRequest, entered 
 		entry, o, err = l.admit(preparing, home, request.Ticket, raftlog.Writes(nil).Append(string(id.key(id.Home, decidedTable)), encode(&d)))
 	}
 	if err == nil {
-		return l.awaitEntry(ctx, entry, func() {
+		return l.awaitCommit(ctx, entry, began, func() {
 			entered.leave()
 			settled()
 			if entry.Wait(context.Background()) == nil {

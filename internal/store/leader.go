@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
@@ -130,13 +131,13 @@ func (l *leader) lose(ctx context.Context, o obstacle) error {
 }
 
 func (l *leader) commit(ctx context.Context, request commitRequest) error {
-	home := &request.Parts[0]
+	home, began := &request.Parts[0], time.Now()
 	entered, err := l.enterGate(ctx, home, request.Origin)
 	if err != nil {
 		return err
 	}
 	if len(request.Parts) > 1 {
-		return l.coordinate(ctx, request, entered)
+		return l.coordinate(ctx, request, entered, began)
 	}
 	entry, o, err := l.admit(ctx, home, request.Ticket, nil)
 	if err != nil {
@@ -146,11 +147,21 @@ func (l *leader) commit(ctx context.Context, request commitRequest) error {
 		}
 		return err
 	}
-	return l.awaitEntry(ctx, entry, entered.leave)
+	return l.awaitCommit(ctx, entry, began, entered.leave)
 }
 
 func (l *leader) serveCommit(ctx context.Context, request *commitRequest) (*verdict, error) {
 	return judge(l.commit(ctx, *request))
+}
+
+// awaitCommit is awaitEntry for a transaction that has just been admitted, and counts its stages.
+func (l *leader) awaitCommit(ctx context.Context, entry *host.Entry, began time.Time, then func()) error {
+	admitted := time.Now()
+	err := l.awaitEntry(ctx, entry, then)
+	if err == nil {
+		l.term.ObserveCommit(entry, began, admitted)
+	}
+	return err
 }
 
 // awaitEntry calls then once the entry is committed or the term is over, even if ctx ends first.

@@ -46,6 +46,8 @@ const (
 type attestation struct {
 	// This server's own leaders want attestations until askUntil, and any leader does until attestUntil.
 	askUntil, attestUntil tick
+	// askedAt is when they last began to.
+	askedAt time.Time
 	// attesting means that a round is under way. The votes in heldVotes wait for the next.
 	attesting bool
 	heldVotes []heldVote
@@ -89,9 +91,12 @@ func (g *group) acknowledge() {
 		safe.Index = min(safe.Index, max(g.log.Hard.Commit, g.attestedByMajority()))
 	}
 	if safe.IsAfter(g.ownAckGiven) {
-		g.ownAckGiven = safe
+		if g.ownAckGiven = safe; g.needsAttesting() && safe.Index > g.log.Hard.Commit {
+			g.committingAttested = g.node.askedAt
+		}
 		g.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: &g.id, To: &g.id, Term: &safe.Term, Index: &safe.Index})
 		g.carryOut()
+		g.committingAttested = time.Time{}
 	}
 	if safe != g.ownAck && !g.timingFollowers {
 		g.timeFollowers(g.ownAck)
@@ -112,7 +117,9 @@ func (g *group) timeFollowers(entry raftlog.Position) {
 }
 
 func (n *node) askForAttestations() {
-	n.announce = n.announce || n.now >= n.askUntil
+	if n.now >= n.askUntil {
+		n.announce, n.askedAt = true, time.Now()
+	}
 	n.askUntil, n.attestUntil = n.now+attestFor, n.now+attestFor
 }
 

@@ -9,6 +9,7 @@ type metrics struct {
 	transactions, entries, terms, snapshots prometheus.Counter
 	leads                                   prometheus.Gauge
 	syncSeconds                             prometheus.Histogram
+	stages                                  [stageCount]prometheus.Observer
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -22,6 +23,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		terms:        counter("paddock_store_terms_total", "Times that this server has become the leader of a partition."),
 		snapshots:    counter("paddock_store_snapshots_total", "Snapshots that this server has received and put in place."),
 		leads:        factory.NewGauge(prometheus.GaugeOpts{Name: "paddock_store_leads", Help: "Partitions that this server leads."}),
+		stages:       newStageHistograms(factory),
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "paddock_store_sync_seconds", Help: "Time to write and sync the logs.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14)}),

@@ -36,6 +36,8 @@ type group struct {
 	ownAck, ownAckGiven raftlog.Position
 	syncedAtLastTick    uint64
 	timingFollowers     bool
+	// committingAttested is the node's askedAt while attestations are committing entries, and otherwise zero.
+	committingAttested time.Time
 
 	applyJobs       *mailbox[applyJob]
 	unappliedBytes  int

@@ -69,7 +69,9 @@ type Entry struct {
 	Seq    Seq
 	writes raftlog.Writes
 	done   chan struct{}
-	err    error // set before done is closed
+	// These are set before done is closed.
+	err  error
+	ends stageEnds
 }
 
 // Wait returns nil once the entry has been committed. ErrNotLeader means that it
@@ -177,10 +179,11 @@ func (t *Term) propose(offer func([]byte) error) (count int) {
 	if !t.isDue() {
 		return 0
 	}
+	t.proposedAt = time.Now()
 	for ; t.proposed < len(t.backlog) && !t.pause.holdsBack(t.backlog[t.proposed]) && offer(t.backlog[t.proposed].writes) == nil; t.proposed++ {
+		t.backlog[t.proposed].ends[stageProposal] = t.proposedAt
 		count++
 	}
-	t.proposedAt = time.Now()
 	t.waiting.Store(t.proposed < len(t.backlog))
 	return count
 }
@@ -193,6 +196,7 @@ func (t *Term) commit() {
 	e.writes = nil
 	t.committed.Add(1)
 	t.mu.Unlock()
+	e.noteCommitted(t.group.committingAttested)
 	close(e.done)
 }
 

@@ -56,13 +56,18 @@ func (n *node) writeLogs(ctx context.Context) {
 			n.mark.Store(mark + 1)
 		}
 		n.awaitsOnlyNote.Store(true)
-		n.metrics.syncSeconds.Observe(time.Since(began).Seconds())
+		logged := time.Now()
+		n.metrics.syncSeconds.Observe(logged.Sub(began).Seconds())
 		n.written.Ring()
 		if !n.awaitNote(ctx) {
 			return
 		}
+		noted := time.Now()
 		n.post(func() {
 			for _, w := range writes {
+				if w.group.term != nil {
+					w.group.term.noteSynced(began, logged, noted)
+				}
 				w.group.synced(w)
 			}
 			n.syncing.Store(false)
