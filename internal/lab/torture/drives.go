@@ -2,6 +2,7 @@ package torture
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -34,6 +35,18 @@ func (f *fault) slowDisk() {
 		defer n.drive.Slow(by)()
 	}
 	wait.For(f.ctx, length)
+}
+
+// cutPower kills one server, the metadata servers or all of them at one instant, and undoes writes that they had not synced.
+func (f *fault) cutPower() {
+	nodes := pick(f.random, [][]*node{{pick(f.random, f.servers())}, f.withRole(cluster.RoleMeta), f.servers()})
+	losses, random := map[*node]func(*rand.Rand) error{}, rand.New(rand.NewPCG(f.random.Uint64(), 0))
+	f.outage(nodes, func(n *node) {
+		for _, each := range nodes[len(losses):] {
+			losses[each] = each.drive.CutPower()
+		}
+		f.onDisk(n, func() error { return losses[n](random) })
+	})
 }
 
 // failSync fails one sync. A second try would seem to work, so the server must not make one.

@@ -19,6 +19,7 @@ import (
 type Drive struct {
 	Dir string
 
+	cache     cache
 	mu        sync.Mutex
 	stalls    int
 	delay     time.Duration

@@ -3,6 +3,8 @@ package drive_test
 import (
 	"bytes"
 	"errors"
+	"math"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -49,6 +51,26 @@ func TestAFullDriveRefusesOnlyWritesThatNeedRoom(t *testing.T) {
 	makeRoom()
 	write(4096, nil)
 }
+
+func TestAPowerCutUndoesOnlyWhatWasNotSynced(t *testing.T) {
+	d, file := openOnDrive(t)
+	file.WriteString("synced")
+	if err := file.Sync(); err != nil {
+		t.Fatal(err)
+	}
+	file.WriteAt([]byte("written over, and longer"), 2)
+	if err := d.CutPower()(rand.New(losingAll{})); err != nil {
+		t.Fatal(err)
+	}
+	if left, _ := os.ReadFile(filepath.Join(d.Dir, "file")); string(left) != "synced" {
+		t.Fatalf("the file holds %q", left)
+	}
+}
+
+// losingAll is a source of random numbers by which no page is spared.
+type losingAll struct{}
+
+func (losingAll) Uint64() uint64 { return math.MaxUint64 }
 
 func TestOnlyTheNextSyncFails(t *testing.T) {
 	d, file := openOnDrive(t)

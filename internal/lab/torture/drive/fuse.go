@@ -34,6 +34,7 @@ func (d *Drive) Attach(ctx context.Context) (path string, detach func(), err err
 		return "", nil, err
 	}
 	defer os.Remove(mountpoint)
+	d.cache.powerOn()
 	// A server syncs the parent of its directory too.
 	top := &node{&fs.LoopbackNode{RootData: &fs.LoopbackRoot{Path: filepath.Dir(d.Dir)}}, d, ctx, new(sync.RWMutex)}
 	device, err := fusedev.MountDisk(mountpoint, fs.NewNodeFS(top, &fs.Options{}), &fuse.MountOptions{
@@ -91,6 +92,7 @@ func (n *node) Unlink(ctx context.Context, name string) syscall.Errno {
 	errno := n.LoopbackNode.Unlink(ctx, name)
 	if errno == 0 {
 		n.RmChild(name)
+		n.drive.cache.forgetDeleted()
 	}
 	return errno
 }
@@ -148,14 +150,36 @@ func (f *file) Write(ctx context.Context, data []byte, offset int64) (uint32, sy
 	if f.lacksRoom(ctx, uint64(offset), uint64(len(data))) {
 		return 0, syscall.ENOSPC
 	}
-	return f.LoopbackFile.Write(ctx, data, offset)
+	var written uint32
+	errno := f.use(func(stat *syscall.Stat_t) (errno syscall.Errno) {
+		if f.on.drive.cache.save(f.fd(), stat, offset, offset+int64(len(data))) != nil {
+			return syscall.EIO
+		}
+		written, errno = f.LoopbackFile.Write(ctx, data, offset)
+		return errno
+	})
+	return written, errno
+}
+
+func (f *file) fd() int {
+	fd, _ := f.LoopbackFile.PassthroughFd()
+	return fd
+}
+
+func (f *file) use(operation func(*syscall.Stat_t) syscall.Errno) syscall.Errno {
+	return f.on.drive.cache.use(f.on.life, f.fd(), operation)
 }
 
 func (f *file) Allocate(ctx context.Context, offset, length uint64, mode uint32) syscall.Errno {
 	if mode&unix.FALLOC_FL_PUNCH_HOLE == 0 && f.lacksRoom(ctx, offset, length) {
 		return syscall.ENOSPC
 	}
-	return f.LoopbackFile.Allocate(ctx, offset, length, mode)
+	return f.use(func(stat *syscall.Stat_t) syscall.Errno {
+		if mode&unix.FALLOC_FL_PUNCH_HOLE != 0 {
+			f.on.drive.cache.forgetHole(stat, int64(offset), int64(offset+length))
+		}
+		return f.LoopbackFile.Allocate(ctx, offset, length, mode)
+	})
 }
 
 // lacksRoom counts every page from the first hole on, since overwriting takes no room.
@@ -176,5 +200,8 @@ func (f *file) Fsync(ctx context.Context, flags uint32) syscall.Errno {
 	if f.on.drive.dawdle(f.on.life); f.on.drive.takeSyncFailure() {
 		return syscall.EIO
 	}
-	return f.LoopbackFile.Fsync(ctx, flags)
+	if errno := f.LoopbackFile.Fsync(ctx, flags); errno != 0 {
+		return errno
+	}
+	return f.use(f.on.drive.cache.forget)
 }
