@@ -29,6 +29,8 @@ def address_of(buffer):
 class Ring:
     """An io_uring with one entry."""
 
+    IN_A_WORKER = 16  # IOSQE_ASYNC
+
     def __init__(self):
         params = ctypes.create_string_buffer(120)
         self.fd = syscall(425, 1, address_of(params))  # io_uring_setup
@@ -46,9 +48,15 @@ class Ring:
         assert syscall(426, self.fd, 1, 0, 0, 0, 0) == 1  # io_uring_enter
         return self
 
-    def read(self, fd, buffer, offset=0):
+    def miscount(self):
+        """Leaves one completion more than there have been submissions, by a message to itself."""
+        self.submit(40, self.fd, 0, 0, 0)
+        self.words[self.cq_head] += 1
+        return self
+
+    def read(self, fd, buffer, offset=0, flags=0):
         """Returns the count of bytes, or minus an errno."""
-        return self.submit(22, fd, offset, address_of(buffer), len(buffer))
+        return self.submit(22, fd, offset, address_of(buffer), len(buffer), flags)
 
     def read_pieces(self, fd, buffer, offset=0, pieces=500):
         """Is read, with the buffer given as a vector of equal pieces."""
@@ -56,8 +64,8 @@ class Ring:
         vector = bytearray(b"".join(struct.pack("QQ", address_of(buffer) + i * length, length) for i in range(pieces)))
         return self.submit(1, fd, offset, address_of(vector), pieces)
 
-    def submit(self, opcode, fd, offset, address, length):
-        self.entry[:] = struct.pack("BBHiQQI36x", opcode, 0, 0, fd, offset, address, length)
+    def submit(self, opcode, fd, offset, address, length, flags=0):
+        self.entry[:] = struct.pack("BBHiQQI36x", opcode, flags, 0, fd, offset, address, length)
         self.words[self.sq_tail] += 1
         syscall(426, self.fd, 1, 1, 1, 0, 0)  # io_uring_enter
         result = self.words[self.cqes + self.words[self.cq_head] % 2 * 4 + 2]

@@ -103,7 +103,7 @@ func (l *loss) sparesTurn(pagedAt *uint64) bool {
 	return l.err == errLostStores && (l.handedOver || pagedAt != nil && l.number > *pagedAt)
 }
 
-var errLostPage = fmt.Errorf("a page of a map was dropped during a direct read into it, or may have been cleared by a write: %w", syscall.EIO)
+var errLostPage = fmt.Errorf("a page of a map was dropped during a direct read into it, or a write may have undone a store to it: %w", syscall.EIO)
 
 // LosePage fails the next sync of each handle that is open, if a map of the file could be stored to.
 func (c *Client) LosePage(inode paddock.Inode) {

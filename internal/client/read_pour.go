@@ -30,6 +30,12 @@ func (h *Handle) ReadState(thread uint32) ReadState {
 // LastedUntil reports whether all reads between the two states saw the same writes, and each of those whole.
 func (s ReadState) LastedUntil(later ReadState) bool { return s == later && !s.amidWrite }
 
+// IsOfSameWrites reports whether nothing has been written between the two states.
+func (s ReadState) IsOfSameWrites(later ReadState) bool {
+	s.amidWrite = later.amidWrite
+	return s == later
+}
+
 // A Pouring is a read that may be too long to hold in memory.
 type Pouring struct {
 	From, To uint64

@@ -36,6 +36,7 @@ type openFile struct {
 	lockCalls lockCalls
 	retired   atomic.Bool   // see generations.go
 	caughtUp  atomic.Uint64 // the file's version as of its open, or of catchUpWith
+	ringMarks sync.Map      // of ringMark, by process
 
 	// These find the ends of its calls; see write_calls.go.
 	synced      syncedCall

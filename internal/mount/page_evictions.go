@@ -2,6 +2,7 @@ package mount
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,7 @@ type evicter struct {
 
 func newEvicter(fs *filesystem) *evicter {
 	readers, _ := lru.New[proc.Thread, *directReader](readersKept) // fails only for a size below 1
+	fs.device.AnnouncePresence(fs.number)
 	return &evicter{kernel{fs}, readers}
 }
 
@@ -32,6 +34,7 @@ type directReader struct {
 	proc.Reader
 	able    atomic.Bool  // it has been seen with an O_DIRECT descriptor, or to read asynchronously
 	overdue atomic.Int32 // looks at its maps
+	late    sync.Map     // has the inodes for which a look for AIO is overdue
 }
 
 // holdsUnlessStuck returns what the look does, or true if the process keeps its maps locked.
@@ -54,8 +57,40 @@ func (d *directReader) holdsUnlessStuck(look func() bool) bool {
 	}
 }
 
+func (fs *filesystem) readerOf(process proc.Thread) proc.Reader {
+	return proc.Reader{Process: process, Device: fs.number, Spares: fs.device.IsNeighbour}
+}
+
+// usesAIO says false of a process that keeps its maps locked, as in an mmap(2) that is dropping the pages. If that proves wrong, the file's next sync fails.
+func (k *evicter) usesAIO(d *directReader, inode paddock.Inode) bool {
+	if _, late := d.late.Load(inode); late {
+		return false
+	}
+	seen := make(chan bool, 1)
+	go func() { seen <- d.Process.HasAIO() }()
+	select {
+	case uses := <-seen:
+		return uses
+	case <-time.After(mapsPatience):
+	}
+	d.late.Store(inode, nil)
+	go func() {
+		defer d.late.Delete(inode)
+		if <-seen {
+			k.client.LosePage(inode)
+		}
+	}()
+	return false
+}
+
 // anyDirectReader reports whether the test holds for one that may store to the file, and is able to read directly.
 func (k *evicter) anyDirectReader(inode paddock.Inode, test func(*directReader, proc.Sources) bool) bool {
+	return k.anyStorer(inode, func(reader *directReader, sources proc.Sources) bool {
+		return reader.able.Load() && test(reader, sources)
+	})
+}
+
+func (k *evicter) anyStorer(inode paddock.Inode, test func(*directReader, proc.Sources) bool) bool {
 	seen := map[proc.Thread]bool{0: true}
 	for pending := k.storers(inode); len(pending) > 0; pending = pending[1:] {
 		process := pending[0]
@@ -64,14 +99,15 @@ func (k *evicter) anyDirectReader(inode paddock.Inode, test func(*directReader, 
 		}
 		reader, known := k.readers.Get(process)
 		if !known {
-			reader = &directReader{Reader: proc.Reader{Process: process, Device: k.number}}
+			reader = &directReader{Reader: k.readerOf(process)}
 			k.readers.Add(process, reader)
 		}
 		sources := reader.Look()
+		sources.UsesAIO = sources.MayUseAIO && k.usesAIO(reader, inode)
 		if seen[process], pending = true, append(pending, sources.Children...); sources.Any() {
 			reader.able.Store(true)
 		}
-		if reader.able.Load() && test(reader, sources) {
+		if test(reader, sources) {
 			return true
 		}
 	}
@@ -91,6 +127,24 @@ func (k *evicter) MayBeReadInto(inode paddock.Inode, landed func() bool) bool {
 }
 
 func (k *evicter) MapsDropPages() bool { return k.mapsDirectFiles }
+
+func (k *evicter) ReadsAlone(inode paddock.Inode) bool {
+	if !k.mapsDirectFiles || !k.anyDirectReader(inode, func(*directReader, proc.Sources) bool { return true }) {
+		return false
+	}
+	users := 0
+	return !k.anyStorer(inode, func(reader *directReader, sources proc.Sources) bool {
+		has, known := proc.Find(uint32(reader.Process)).HasOpen(k.number, uint64(inode))
+		if has || !known || reader.holdsUnlessStuck(func() bool {
+			_, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)})
+			return has
+		}) {
+			users++
+			return users > 1 || !sources.WaitsForItsReads()
+		}
+		return false
+	})
+}
 
 func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
 	k.anyDirectReader(inode, func(reader *directReader, _ proc.Sources) bool {

@@ -15,14 +15,10 @@ import (
 	"github.com/paddockfs/paddock/internal/client/cache"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/mount/vfs"
-	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // spliceSlack is vfs.Table's slack where only maps and splices use pages. Where read(2) does too, it is longer.
 const spliceSlack = 100 * time.Millisecond
-
-// A reader that waits for a processor is looked at again at growing intervals.
-const firstReaderPause, lastReaderPause = 50 * time.Microsecond, 2 * time.Millisecond
 
 // keepingVisit marks a visitor's open that is to leave the file's pages as they are. It means nothing else to a reader.
 const keepingVisit = unix.O_APPEND
@@ -157,22 +153,32 @@ func (kernel) HasEnded(thread uint32) bool {
 }
 
 // AwaitReaders goes by the scheduler. A thread that has a page in hand sleeps only for that page's lock, which a drop has let go of.
-func (kernel) AwaitReaders(ctx context.Context, threads []uint32) bool {
-	var pending []func() bool
+func (k kernel) AwaitReaders(ctx context.Context, inode paddock.Inode, threads []uint32) bool {
+	var suspects []proc.Thread
 	for _, id := range threads {
-		if thread := proc.Thread(id); thread.IsRunnable() {
-			hasRun := thread.WatchRunning()
-			pending = append(pending, func() bool { return !thread.IsRunnable() || hasRun() })
-		}
+		suspects = append(suspects, proc.Thread(id))
 	}
-	for pause := firstReaderPause; ; pause = min(2*pause, lastReaderPause) {
-		if pending = slices.DeleteFunc(pending, func(passed func() bool) bool { return passed() }); len(pending) == 0 {
-			return true
-		}
-		if !wait.For(ctx, pause) {
-			return false
-		}
+	if k.mapsDirectFiles { // where a splice need make no request
+		suspects = k.withOtherHolders(inode, suspects)
 	}
+	_, err := proc.AwaitPageReaders(ctx, suspects)
+	return err == nil
+}
+
+// withOtherHolders adds the threads that may have a descriptor of the file: those of its openers, of the known readers, and of their descendants.
+// If an opener has ended, its children are found among all the machine's.
+func (k kernel) withOtherHolders(inode paddock.Inode, known []proc.Thread) []proc.Thread {
+	roots := slices.Clone(known)
+	for _, f := range k.files.all() {
+		if !f.reads || f.Inode() != inode {
+			continue
+		}
+		if f.opener.Leader() == 0 {
+			return append(known, proc.PossibleReaders(proc.File{Device: k.number, Inode: uint64(inode)})...)
+		}
+		roots = append(roots, f.opener)
+	}
+	return proc.Families(roots)
 }
 
 // latestAttr needs no server if the file is open.
@@ -187,9 +193,8 @@ func (fs *filesystem) latestAttr(inode paddock.Inode) (api.Attr, error) {
 func (fs *filesystem) unchanged(inode paddock.Inode) *visit {
 	return &visit{attr: func() (api.Attr, error) {
 		attr, err := fs.latestAttr(inode)
-		if fs.tell(&attr); !fs.mapsDirectFiles {
-			fs.device.ForgetAttributes(uint64(inode))
-		}
+		fs.tell(&attr)
+		fs.device.ForgetAttributes(uint64(inode))
 		return attr, err
 	}}
 }

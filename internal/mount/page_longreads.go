@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -22,9 +23,10 @@ const readersKept = 1 << 14
 const rereadStepBytes, rereadBytes = 4 << 20, 32 << 20
 
 type longReads struct {
-	latest *lru.Cache[proc.Thread, readPart]
-	steps  *lru.Cache[proc.Thread, copyStep]
-	memory *semaphore.Weighted // for calls that are being read again
+	latest  *lru.Cache[proc.Thread, readPart]
+	steps   *lru.Cache[proc.Thread, copyStep]
+	memory  *semaphore.Weighted // for calls that are being read again
+	earlier *semaphore.Weighted // for the parts whose sums are being checked
 }
 
 // A readPart is one that more of its call may follow.
@@ -34,7 +36,7 @@ type readPart struct {
 	state client.ReadState // that the file had before it
 	// storedTo, if not 0, is where the call's bytes end, all of which are in its memory.
 	storedTo uint64
-	sums     []uint64 // see page_ringreads.go
+	sums     partSums // see page_ringreads.go
 	// cut says that the next part has been refused, and that io_uring may ask for it again.
 	cut bool
 }
@@ -42,7 +44,7 @@ type readPart struct {
 func newLongReads() longReads {
 	latest, _ := lru.New[proc.Thread, readPart](readersKept) // fails only for a size below 1
 	steps, _ := lru.New[proc.Thread, copyStep](readersKept)
-	return longReads{latest, steps, semaphore.NewWeighted(rereadBytes)}
+	return longReads{latest, steps, semaphore.NewWeighted(rereadBytes), semaphore.NewWeighted(maxSummedParts * maxPartBytes)}
 }
 
 // readInOneState is readDirect for a request that may be a part of its call.
@@ -51,19 +53,19 @@ func (fs *filesystem) readInOneState(r *request, f *openFile, into []byte, offse
 	part := readPart{file: f, state: f.ReadState(uint32(r.thread()))}
 	follows := last.file == f && last.end == offset
 	if !follows {
-		last.sums = nil
+		last.sums = partSums{}
 	} else if last.cut {
 		fs.longReads.latest.Remove(r.thread())
 		return 0, errSourceChanged
 	}
 	n, err = fs.readDirect(r, f, into, offset)
 	if err == nil && follows && (last.storedTo != 0 || !last.state.LastedUntil(f.ReadState(uint32(r.thread())))) {
-		n, part.storedTo, err = fs.mendRead(r, last, into, n)
+		n, part.storedTo, err = fs.mendRead(r, &last, into, n)
 	}
-	if part.end = offset + uint64(n); err == nil && n > 0 && len(into) >= maxPartPages { // a copy goes on even after a short part
-		part.sums = fs.sumPart(r, last.sums, into[:n])
+	if part.end = offset + uint64(n); err == nil && n > 0 && (n < len(into) || n >= maxPartPages) { // a copy or a ring goes on even after a short part
+		part.sums = last.sums.with(into[:n], n < len(into))
 		fs.longReads.latest.Add(r.thread(), part)
-	} else if last.cut = err != nil && last.sums != nil && fs.isRingRead(r); last.cut {
+	} else if last.cut = errors.Is(err, errSourceChanged) && fs.threads.Reading(r.thread()).ByRing; last.cut {
 		fs.longReads.latest.Add(r.thread(), last)
 	} else if last.file != nil {
 		fs.longReads.latest.Remove(r.thread())
@@ -75,7 +77,7 @@ func (fs *filesystem) readInOneState(r *request, f *openFile, into []byte, offse
 }
 
 // mendRead replaces the n bytes that have been read after the last part, if they are seen to be of the same call.
-func (fs *filesystem) mendRead(r *request, last readPart, into []byte, n int) (_ int, storedTo uint64, err error) {
+func (fs *filesystem) mendRead(r *request, last *readPart, into []byte, n int) (_ int, storedTo uint64, err error) {
 	call, err := fs.callIn(r)
 	if err != nil {
 		return 0, 0, err
@@ -84,15 +86,15 @@ func (fs *filesystem) mendRead(r *request, last readPart, into []byte, n int) (_
 		return 0, 0, errSourceChanged
 	}
 	read, seen := r.thread().ReadOf(call, uint64(r.inode), last.end)
-	if !seen && last.sums != nil {
-		n, err = fs.readAfterSums(r, last, into)
+	if !seen && n > 0 {
+		n, err = fs.readAfterSums(r, last, into, n)
 		return n, 0, err
 	}
 	if !seen || read.Start >= last.end {
 		return n, 0, nil
 	}
 	if storedTo = last.storedTo; storedTo == 0 {
-		storedTo, err = fs.readAgain(r, last, read)
+		storedTo, err = fs.readAgain(r, *last, read)
 	}
 	if err != nil || storedTo <= last.end {
 		return 0, 0, err

@@ -102,22 +102,3 @@ func (fs *filesystem) readDirect(r *request, f *openFile, into []byte, offset ui
 	}
 	return n, err
 }
-
-// settleFor returns the size for a call that is about to use pages. If that is seen to be a read, they are kept until it returns.
-func (fs *filesystem) settleFor(r *request, f *openFile) (uint64, error) {
-	reader := r.thread()
-	call, err := fs.callIn(r)
-	count, hidden := fs.threads.Reads(reader)
-	if hidden == nil && call.IsRead() {
-		err = f.record.BeginRead(r.ctx, uint32(reader), unlessStuck(func() bool {
-			now, err := fs.threads.Reads(reader)
-			return err != nil || now != count
-		}, func() {}))
-	} else if hidden == nil && call.IsCopy() {
-		err = fs.beginCopyStep(r, f, call, count)
-	}
-	if err != nil {
-		return 0, err
-	}
-	return f.record.Settle(r.ctx, uint32(reader))
-}

@@ -25,16 +25,9 @@ type copyStep struct {
 	state client.ReadState
 }
 
-// beginCopyStep is for the GETATTR with which such a step begins. A recall waits until the step has its pages, but not for their receiver.
-func (fs *filesystem) beginCopyStep(r *request, f *openFile, call proc.Call, reads uint64) error {
+// noteCopyStep is for the GETATTR with which such a step begins. A recall waits until the step has its pages, but not for their receiver.
+func (fs *filesystem) noteCopyStep(r *request, f *openFile, call proc.Call, reads uint64) error {
 	reader := r.thread()
-	err := f.record.BeginRead(r.ctx, uint32(reader), unlessStuck(func() bool {
-		now, err := fs.threads.Reads(reader)
-		return err != nil || now != reads || reader.HandsOnPages()
-	}, func() {}))
-	if err != nil {
-		return err
-	}
 	step := copyStep{f, reads, f.ReadState(uint32(reader))}
 	last, _ := fs.longReads.steps.Peek(reader)
 	if fs.longReads.steps.Add(reader, step); last.file != f || last.reads != reads || last.state.LastedUntil(step.state) {

@@ -30,6 +30,9 @@ func (fs *filesystem) takeStores(r *request) error {
 
 // handBack comes before a sync or an unlock. Once that has returned, this node's death fails no other user of a small map.
 func (fs *filesystem) handBack(r *request, f *openFile, syncs bool) {
+	if syncs {
+		fs.noteSyncer(r.thread(), f)
+	}
 	if !fs.client.SharesMap(r.inode) {
 		return
 	}
@@ -59,7 +62,7 @@ func (fs *filesystem) mayLoseRead(r *request, syncs bool) bool {
 		if _, has := proc.MapsOf(process, proc.File{Device: fs.number, Inode: uint64(r.inode)}); !has {
 			continue
 		}
-		if alone := process == r.thread() && process.IsOnlyThread(); process.HasRings() || !alone && (syncs || (&proc.Reader{Process: process, Device: fs.number}).Look().Any()) {
+		if alone := process == r.thread() && process.IsOnlyThread(); process.HasRings() || !alone && (syncs || new(fs.readerOf(process)).Look().Any()) {
 			return true
 		}
 	}

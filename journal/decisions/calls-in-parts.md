@@ -30,7 +30,7 @@ The part is now refused twice: 0 of 81. Where the kernel does not ask again, the
 
 **What it costs.** A read of exactly 1 MiB into aligned memory is two requests, and was one. One of 4 MiB is five, and was four. We did not time that. To keep 1 MiB would have given `EINTR` to programs that rewrite a file in place in such blocks.
 
-**Before Linux 6.6 it is still open.** There the read goes through the pages, and 5 of 15 mixed two writes. We had a recall wait for the ring's worker as for a `read`, and 3 of 14 still did.
+**Before Linux 6.6 it stayed open, [until this](one-state-for-every-read.md).** There the read goes through the pages, and 5 of 15 mixed two writes. We had a recall wait for the ring's worker as for a `read`, and 3 of 14 still did.
 A trace showed no worker: the caller reads within `io_uring_enter`, with many a `GETATTR` and nothing to tell a new request from the rest of one. That code was not kept.
 
 ## Three cases on an emulated Linux 6.1

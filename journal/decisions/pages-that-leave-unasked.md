@@ -32,15 +32,22 @@ or of a write-back before it, **while the read is still under way**. The page co
 A plain create, write and close gain nothing. Each write-back of a map reads a few files in `/proc` for each process that may store to it. Eight workers that lock, store and sync took 10.4 s against 9.5 s, once, on a busy machine.
 A program with a read under way, or one that cannot be told from that, can get `EIO` with no loss.
 
+## Five ways that were missed
+
+They were known from reading. `hidden-read-into-a-map-is-kept-or-fails-its-sync` forces five such reads. All five were lost in silence, and all now fail their sync.
+
+| Way | Now |
+|---|---|
+| An `mmap` of the mapper's own descriptor, while a recall has pages reclaimed | A page that goes then counts as lost, unless one process with one thread has the file and waits for its reads. With no exception at all, `direct-read-into-a-map-survives-a-recall` got false errors. |
+| A ring whose counts say that it is idle | Its read of a FUSE file keeps a thread waiting, whose stack shows that. |
+| `io_submit` with its descriptor closed; a FUSE filesystem that bypasses its pages unasked | A process that has set up AIO always counts. So does a thread whose stack shows a direct read, or that runs beside a descriptor of another FUSE filesystem. Paddock's mounts know each other by a lock on `/dev/fuse`. |
+| A search of many descriptors stood for a while | No search is kept. The links are read for rings, and the rest only if a ring or a running thread makes them matter. A full search each time failed `many-maps-outlast-a-short-outage`. No case forces this way. |
+| A process that is no descendant of an opener, and has loaded no page | Its first sync fails if written pages have been dropped, and it is watched from then on. |
+
 ## What is left
 
-All by reading. None has a case.
-
-- While a recall has pages reclaimed, one that an `mmap` drops looks the same. It counts as lost unless the file has just one descriptor on that mount. So an `mmap` of the mapper's own descriptor in that time goes unnoticed.
-- An io_uring counts as idle when it has as many completions and waiting polls as submissions. Requests that complete many times can make those equal during a read from a FUSE file.
-- A read by `io_submit` is missed if its `O_DIRECT` descriptor is closed while it is under way. So is a blocking read from a FUSE filesystem that bypasses its pages unasked, unless that is a Paddock mount on the same `/dev/fuse`.
-- A search of over 64 descriptors stands for 20 times as long as it took, unless their numbers change.
-- A process is missed if it is no descendant of a living opener, and has loaded no page itself.
+That last process is still missed if it never syncs, and another does that for it. Nothing tells the mount that a descriptor has been sent, and only the maps of every process show who has one.
+To read those at each write-back was the first form, which did not finish.
 
 ## A read-only map beside an `O_RDWR` descriptor
 

@@ -74,7 +74,7 @@ It costs a short direct read one more entry in a table, and no request or look i
 
 ## Two more that are not the kernel's
 
-Neither has a proof, since in each the filesystem is asked and could give an error. They are open because every error that we found would reach programs that work today.
+Neither has a proof, since in each the filesystem is asked and could give an error. Every error that we found then would have reached programs that worked. [Both have since been closed](one-state-for-every-read.md).
 
 **A `read` through the pages, from Linux 6.6** (`one-read-of-pages-sees-one-state`). In 6.12, `fuse_cache_read_iter` refreshes the attributes only if the mount has asked for automatic invalidation, or the read goes beyond the size.
 The mount does not ask for that there, so a read of cached pages begins unheard, and a recall cannot wait for it. On 6.1 it does ask, and each read begins with a `GETATTR`.

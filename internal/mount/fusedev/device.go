@@ -174,10 +174,6 @@ func (d *Device) greet(fd int) error {
 	}
 	greeting := (*fuse.InitIn)(unsafe.Pointer(buffer))
 	d.offered, d.minor = greeting.Flags64(), greeting.Minor
-	if d.Offers(fuse.CAP_DIRECT_IO_ALLOW_MMAP) {
-		// Only read(2) through the pages needs this, and it has every new mtime drop them.
-		greeting.Flags &^= fuse.CAP_AUTO_INVAL_DATA
-	}
 	d.answer(request{frame: buffer[:n], borrowed: buffer}, make([]byte, smallBytes))
 	return nil
 }

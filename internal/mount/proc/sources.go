@@ -1,6 +1,7 @@
 package proc
 
 import (
+	"bytes"
 	"os"
 	"slices"
 	"strconv"
@@ -11,35 +12,35 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A search of more than manyDescriptors stands for searchLasts times as long as it took, or until one is opened or closed under a new number.
-const manyDescriptors, searchLasts = 64, 20
+// A process with no more than fewDescriptors has them classified at each look, so that a recall knows to spare its next read.
+const fewDescriptors = 64
 
 // A Reader is a process that is watched for reads which pin its memory. That takes no lock which mmap(2) holds.
 type Reader struct {
 	Process Thread
 	// Device is that of a mount which stores the bytes of its own blocking reads through the map. Those do not count, and may be waiting for it.
 	Device uint64
-
-	mu        sync.Mutex
-	names     []string // of its descriptors at the last search
-	found     descriptors
-	goodUntil time.Time
+	// Spares, if not nil, reports whether another mount does the same.
+	Spares func(device uint64) bool
 }
 
 // descriptors are those through which a read can pin memory.
 type descriptors struct {
 	direct  bool // one reads with O_DIRECT
-	foreign bool // and is not of Reader.Device
-	rings   []string
+	foreign bool // one is not of Reader.Device, and has O_DIRECT or is of a FUSE filesystem, which can bypass its pages unasked
 }
 
 // Sources is what one look has shown of a Reader.
 type Sources struct {
 	Children []Thread // of any of its threads
+	// MayUseAIO says that some process of the machine has set up Linux AIO. UsesAIO is left for the caller to set: see Thread.HasAIO.
+	// Such a read outlasts its call, and may outlast its descriptor.
+	MayUseAIO, UsesAIO bool
 
 	descriptors
+	rings      []string
+	threads    int
 	ringIsBusy bool
-	hasAIO     bool     // some process of the machine has set up Linux AIO
 	submitting bool     // a thread is in io_submit(2), where a read of a FUSE file waits
 	reading    []Thread // that may be in a blocking read with O_DIRECT
 }
@@ -61,56 +62,105 @@ func (r *Reader) Look() Sources {
 	}
 }
 
+// look classifies the descriptors only if they can matter, since a process may have thousands.
 func (r *Reader) look() Sources {
-	s := Sources{descriptors: r.search(), hasAIO: !strings.HasPrefix(glance("/proc/sys/fs/aio-nr")+"0", "0")}
+	s := Sources{MayUseAIO: !strings.HasPrefix(glance("/proc/sys/fs/aio-nr")+"0", "0")}
+	names := namesIn(r.Process.path("fd"))
+	s.rings = r.Process.ringsAmong(names)
+	found := sync.OnceValue(func() descriptors { return r.search(names) })
+	if len(s.rings) > 0 || len(names) <= fewDescriptors {
+		s.descriptors = found()
+	}
 	for _, name := range s.rings {
 		s.ringIsBusy = s.ringIsBusy || ringMayRead(func() string { return glance(r.Process.path("fdinfo/" + name)) })
 	}
-	for _, thread := range threadsOf(strconv.Itoa(int(r.Process))) {
-		for word := range strings.FieldsSeq(glance(thread.path("children"))) {
-			child, _ := strconv.ParseUint(word, 10, 32)
-			s.Children = append(s.Children, Thread(child))
-		}
+	threads := threadsOf(strconv.Itoa(int(r.Process)))
+	for _, thread := range threads {
+		s.Children = append(s.Children, thread.children()...)
 		text := glance(thread.path("syscall"))
 		call, _ := parseCall([]byte(text))
 		s.submitting = s.submitting || call.Number == unix.SYS_IO_SUBMIT
-		if s.foreign && strings.HasPrefix(text, "running") || call.IsRead() && r.classify(strconv.Itoa(int(int32(call.Args[0])))).foreign {
+		if call.IsRead() && r.pins(thread, call) || strings.HasPrefix(text, "running") && found().foreign {
 			s.reading = append(s.reading, thread)
 		}
+		// A ring's counts can mislead, but its read of a FUSE file keeps a thread waiting.
+		if len(s.rings) > 0 && !call.IsRead() && thread.AwaitsAnswer() && Stack(glance(thread.path("stack"))).readsDirectly() {
+			s.ringIsBusy = true
+		}
 	}
+	s.threads = len(threads)
 	return s
 }
 
-func (r *Reader) search() descriptors {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	began, names := time.Now(), namesIn(r.Process.path("fd"))
-	if len(names) > manyDescriptors && began.Before(r.goodUntil) && slices.Equal(names, r.names) {
-		return r.found
+// ringsAmong returns those of the process's descriptors that are of an io_uring.
+func (t Thread) ringsAmong(names []string) (rings []string) {
+	dir, err := unix.Open(t.path("fd"), unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
 	}
-	var all descriptors
+	defer unix.Close(dir)
+	const ringLink = "anon_inode:[io_uring]"
+	link := make([]byte, len(ringLink)+1)
 	for _, name := range names {
-		d := r.classify(name)
-		all = descriptors{all.direct || d.direct, all.foreign || d.foreign, append(all.rings, d.rings...)}
+		if n, err := unix.Readlinkat(dir, name, link); err == nil && string(link[:n]) == ringLink {
+			rings = append(rings, name)
+		}
 	}
-	r.names, r.found, r.goodUntil = names, all, time.Now().Add(searchLasts*time.Since(began))
+	return rings
+}
+
+// pins reports whether a blocking read bypasses the page cache of anything but Reader.Device. Its descriptor need not have O_DIRECT, and may have been closed.
+func (r *Reader) pins(thread Thread, read Call) bool {
+	name := strconv.Itoa(int(int32(read.Args[0])))
+	if r.classify(name, r.fuseDevices()).foreign {
+		return true
+	}
+	device, _, err := Identify(r.Process.path("fd/" + name))
+	return (err != nil || !r.spares(device)) && Stack(glance(thread.path("stack"))).readsDirectly()
+}
+
+// readsDirectly goes by the names that the kernel's filesystems give to such functions.
+func (s Stack) readsDirectly() bool {
+	return (s.has("_direct_") || s.has("_dio_")) && s.has("read")
+}
+
+func (r *Reader) search(names []string) (all descriptors) {
+	isFUSE := r.fuseDevices()
+	for _, name := range names {
+		d := r.classify(name, isFUSE)
+		all = descriptors{all.direct || d.direct, all.foreign || d.foreign}
+	}
 	return all
 }
 
-func (r *Reader) classify(name string) descriptors {
+func (r *Reader) classify(name string, isFUSE func(device uint64) bool) descriptors {
 	path := r.Process.path("fd/" + name)
-	switch link, _ := os.Readlink(path); {
-	case link == "anon_inode:[io_uring]":
-		return descriptors{rings: []string{name}}
-	case !strings.HasPrefix(link, "/"):
+	if link, _ := os.Readlink(path); !strings.HasPrefix(link, "/") {
 		return descriptors{}
 	}
 	flags, _ := strconv.ParseUint(field([]byte(glance(r.Process.path("fdinfo/"+name))), "flags"), 8, 32)
-	if flags&unix.O_DIRECT == 0 || flags&unix.O_ACCMODE == unix.O_WRONLY {
+	if flags&unix.O_ACCMODE == unix.O_WRONLY {
 		return descriptors{}
 	}
 	device, _, _ := Identify(path)
-	return descriptors{direct: true, foreign: device != r.Device}
+	if flags&unix.O_DIRECT != 0 {
+		return descriptors{direct: true, foreign: device != r.Device}
+	}
+	return descriptors{foreign: device != r.Device && isFUSE(device) && !r.spares(device)}
+}
+
+func (r *Reader) spares(device uint64) bool {
+	return device == r.Device || r.Spares != nil && r.Spares(device)
+}
+
+// fuseDevices returns a function that reports whether the process has a FUSE filesystem mounted from a device.
+func (r *Reader) fuseDevices() func(uint64) bool {
+	table := sync.OnceValue(func() []byte { return r.Process.read("mountinfo") })
+	return func(device uint64) bool {
+		_, rest, _ := bytes.Cut(table(), []byte(" "+deviceName(device)+" /"))
+		_, kind, _ := bytes.Cut(rest, []byte(" - "))
+		return bytes.HasPrefix(kind, []byte("fuse"))
+	}
 }
 
 // glance reads a file in /proc with half the system calls of os.ReadFile. It returns nothing if that fails.
@@ -131,12 +181,15 @@ func glance(path string) string {
 
 // Any reports whether the process has the means to make a read that pins memory.
 func (s Sources) Any() bool {
-	return s.direct || len(s.rings) > 0 || s.submitting || len(s.reading) > 0
+	return s.direct || s.foreign || len(s.rings) > 0 || s.UsesAIO || s.submitting || len(s.reading) > 0
 }
 
 func (s Sources) mayBeReadUnseen() bool {
-	return s.ringIsBusy || s.submitting || s.direct && (len(s.rings) > 0 || s.hasAIO)
+	return s.ringIsBusy || s.submitting || s.UsesAIO || s.direct && len(s.rings) > 0
 }
+
+// WaitsForItsReads reports whether the process can make no other call while one of its reads is under way.
+func (s Sources) WaitsForItsReads() bool { return s.threads == 1 && len(s.rings) == 0 && !s.UsesAIO }
 
 // MayBeRead reports whether such a read may be under way.
 func (s Sources) MayBeRead() bool { return s.mayBeReadUnseen() || len(s.reading) > 0 }
@@ -154,6 +207,9 @@ func (s Sources) MayBeReadInto(ms Maps) bool {
 		})
 	})
 }
+
+// HasAIO reports whether the thread's process has set up Linux AIO. It takes the lock of its maps.
+func (t Thread) HasAIO() bool { return bytes.Contains(t.read("maps"), []byte("/[aio]")) }
 
 // IsRead reports whether the call is read(2), or one like it that blocks.
 func (c Call) IsRead() bool {

@@ -36,9 +36,3 @@ func (t Thread) startOfCopy(fdinfo []byte, at uint64) (offset uint64, seen bool)
 	offset, err := strconv.ParseUint(field(fdinfo, "pos"), 10, 64)
 	return offset, err == nil
 }
-
-// HandsOnPages reports whether the thread sleeps in a copy, but not in the part of a step that takes pages from the source.
-func (t Thread) HandsOnPages() bool {
-	stack := Stack(t.read("stack"))
-	return stack.has(" splice_direct_to_actor") && !stack.has("_splice_read")
-}

@@ -17,6 +17,8 @@ const (
 	overshotPatience = 100 * time.Millisecond
 	// offerPatience is how long a change waits for an offer, which may be waiting for the change.
 	offerPatience = 2 * time.Second
+	// minCutBytes is the shortest part after which the kernel goes on with a direct write.
+	minCutBytes = 256
 )
 
 // A reply is one that sets the kernel's size whenever its caller next runs, however late that is.
@@ -40,7 +42,7 @@ func (f *File) Locked() {
 	f.mu.Lock()
 	defer f.unlock()
 	f.land()
-	f.unfinished = false
+	f.unfinished, f.padding.reads.amidWrite = false, false
 	f.copiedAfter, f.copierFinds = f.serial, f.least
 }
 
@@ -117,17 +119,26 @@ func (f *File) awaitLanding(ctx context.Context, r *reply, patience time.Duratio
 	return nil
 }
 
-// change runs a request that holds the inode's lock.
-func (f *File) change(ctx context.Context, n need, work func() error) error {
+// change runs a request that holds the inode's lock. Begins marks the first or only one of a call that will change bytes, and has not done so yet.
+func (f *File) change(ctx context.Context, n need, begins bool, thread uint32, work func() error) error {
 	defer f.beginLocked()()
 	f.land()
-	if n == forNothing {
+	inTurn := func() error {
+		if rs := &f.padding.reads; begins && f.padding.cachedReads {
+			rs.amidWrite = false
+			delete(rs.byThread, thread)
+			defer f.outlastReads(ctx)()
+			rs.overtake()
+		}
+		if n != forNothing {
+			f.awaitFor(ctx, offerPatience, func() bool { return f.offers == 0 && !f.busy })
+		}
 		return f.alone(ctx, work)
 	}
-	return f.under(ctx, n, true, func() error {
-		f.awaitFor(ctx, offerPatience, func() bool { return f.offers == 0 && !f.busy })
-		return f.alone(ctx, work)
-	})
+	if n == forNothing {
+		return inTurn()
+	}
+	return f.under(ctx, n, true, inTurn)
 }
 
 // A Write is one part of a write(2).
@@ -165,7 +176,8 @@ func (f *File) Write(ctx context.Context, w Write, take func() error) error {
 	if (w.Begun || w.Cached && f.holdsUpDrop() || !wanted) && (f.held != delegation.Exclusive || f.closed) {
 		n = forNothing // the client takes the delegation when it publishes, if any other node holds one
 	}
-	return f.change(ctx, n, func() (err error) {
+	return f.change(ctx, n, !w.Cached && !w.Begun, w.Thread, func() (err error) {
+		f.padding.reads.amidWrite = !w.Cached && length >= minCutBytes
 		at := w.Offset
 		if w.Appends {
 			at = f.size(0)
@@ -222,7 +234,7 @@ func (f *File) Change(ctx context.Context, c Change, apply func() (size uint64, 
 	} else if c.Resizes {
 		n = forChange
 	}
-	return f.change(ctx, n, func() (err error) {
+	return f.change(ctx, n, c.Resizes, c.Thread, func() (err error) {
 		r := &reply{thread: c.Thread, undelegated: f.readers == 0 || f.held == delegation.None}
 		f.unlanded = r
 		if f.held == delegation.Exclusive {

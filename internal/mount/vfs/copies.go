@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 	"time"
@@ -59,16 +60,13 @@ func (f *File) outlastClearing(ctx context.Context) {
 	f.outlastCopier(ctx, f.mayClear)
 }
 
-// doubtIfCleared is for a load that is answered all the same. The write may clear or remove its pages, with any store to them, and need not
-// ever ask: its buffer may be bad. So they are never published, and are recalled. Those of a load that a drop has let through go at once.
-func (f *File) doubtIfCleared(l *load) {
-	gap := span{max(l.from, f.copierFinds/pageBytes), l.to}
-	if l.through || f.held != delegation.Exclusive || !f.copiedTo || !f.mayClear() || gap.from >= gap.to {
-		return
-	}
-	f.markStale(f.pagesIn(gap))
-	f.table.client.LosePage(f.inode)
-	f.recall()
+var errMayBeCleared = fmt.Errorf("a write that began before the file grew may still clear these pages: %w", syscall.EIO)
+
+// mayBeCleared reports whether a load must be refused, since outlastClearing has given up. The write may clear or remove its pages, with any store to them,
+// and need not ever ask: its buffer may be bad. The refusal lets go of those pages, and the kernel asks again for one that it had only read ahead.
+// Those of a load that a drop has let through go at once.
+func (f *File) mayBeCleared(l *load) bool {
+	return !l.through && f.held == delegation.Exclusive && f.copiedTo && f.mayClear() && f.copierFinds/pageBytes < l.to
 }
 
 func (f *File) markStale(indices []uint64) {
@@ -145,7 +143,8 @@ func (f *File) dropForCopy(ctx context.Context, w Write) bool {
 
 // takeCopy runs take for a write through the pages. It needs busy.
 func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() error) (err error) {
-	cleared, missed, kept := f.mayHaveCleared(w), len(f.withoutCopy(w)) > 0, false
+	cleared, lacking, kept := f.mayHaveCleared(w), f.withoutCopy(w), false
+	missed := len(lacking) > 0
 	if w.Abandon != nil && cleared {
 		take = w.Abandon
 	} else if missed || f.quirks.ShowsUnfilled && slices.ContainsFunc(f.pagesIn(w.pages()), f.mayLackCopy) {
@@ -159,15 +158,18 @@ func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() 
 	if f.wroteBack > f.copiedAfter { // the client may have a later store already
 		f.eachCopy(w, func(index uint64) bool { return !f.mayLackCopy(index) }, func(index uint64, written, held []byte) {
 			switch {
+			case len(held) == 0:
+				lacking = append(lacking, index)
 			case !f.quirks.ShowsUnfilled:
 				copy(written, held)
 			case f.pages[index].writeBack <= f.copiedAfter || bytes.HasPrefix(written, held):
 			case w.Abandon != nil:
 				take = w.Abandon
 			default:
-				kept = true // the write counts as the later
+				kept, lacking = true, append(lacking, index)
 			}
 		})
+		f.doubtStores(ctx, w, lacking)
 	}
 	f.unlocked(func() { err = take() })
 	if f.readers > 0 {
@@ -177,6 +179,21 @@ func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() 
 		}
 	}
 	return err
+}
+
+// doubtStores is for the write's pages that do not show its bytes. If a write-back has changed those, a store may have come after the copy.
+// The write counts as the later, so the next sync fails.
+func (f *File) doubtStores(ctx context.Context, w Write, indices []uint64) {
+	for _, index := range indices {
+		from, to, doubted := max(w.Offset, index*pageBytes), min(w.Offset+uint64(len(w.Data)), (index+1)*pageBytes), false
+		if f.wroteBackTo.has(index) {
+			f.unlocked(func() { doubted = f.table.client.WasStoredOver(ctx, f.inode, from, w.Data[from-w.Offset:to-w.Offset]) })
+		}
+		if doubted {
+			f.table.client.LosePage(f.inode)
+			return
+		}
+	}
 }
 
 func (f *File) noteRefused(s span) {

@@ -187,6 +187,7 @@ func (f *File) needsLock() bool {
 
 func (f *File) release() {
 	f.table.client.Return(f.inode)
+	f.padding.reads.overtake()
 	f.unfinished, f.handedOver, f.miscopied, f.refused = false, false, false, span{}
 	f.held, f.recalled, f.closed, f.sharesPages, f.standsIn = delegation.None, false, false, false, false
 }

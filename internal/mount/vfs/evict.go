@@ -42,6 +42,10 @@ func (f *File) evict(ctx context.Context, es *evictions) (done bool) {
 		f.evicting = true
 	}
 	if !es.underWay {
+		f.unpinIfIdle()
+		alone := false
+		f.unlocked(func() { alone = f.table.kernel.ReadsAlone(f.inode) })
+		f.readsAlone = alone
 		f.beginEviction(ctx, es)
 	}
 	if f.awaitFor(ctx, stuckFor, func() bool { return !es.underWay }) {

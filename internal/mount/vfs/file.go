@@ -68,8 +68,11 @@ type File struct {
 	untracked    uint64          // the latest load that is not in pages and may be in the kernel, or 0
 	invalidating bool
 
-	pinned   map[uint64]bool // by index; see pinned.go
-	evicting bool            // see evict.go
+	pinned        map[uint64]bool // by index; see pinned.go
+	stored        span            // has every page that was written back
+	droppedStores bool
+	readsAlone    bool // as of the latest eviction
+	evicting      bool // see evict.go
 
 	padding padding
 
@@ -80,6 +83,7 @@ type File struct {
 	refused           span // those pages, if the write found no room; their write-back would publish it
 	quirks            Quirks
 	wroteBack         uint64 // the serial of the latest
+	wroteBackTo       span   // the pages of those since copiedAfter
 	copiedAfter       uint64 // the latest load that surely came before the kernel's next write through its pages
 	copierFinds       uint64 // the least size that this write can find
 }
@@ -138,6 +142,7 @@ func (f *File) Close(reads bool) {
 	f.paged, f.storable, f.showsStores, f.padding = false, false, false, padding{}
 	f.pinned = nil
 	f.forgetPages(f.serial)
+	f.stored, f.droppedStores = span{}, false
 	f.recall()
 }
 

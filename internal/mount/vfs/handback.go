@@ -32,6 +32,13 @@ func (f *File) HandBack(ctx context.Context, locked bool) {
 	}
 }
 
+// Grants returns how many delegations the file has had. No other node changes it under one.
+func (f *File) Grants() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.grants
+}
+
 func (f *File) isWorthHandingBack() bool {
 	return f.held == delegation.Exclusive && f.storable && len(f.pages) <= maxHandedBack
 }

@@ -11,7 +11,7 @@ import (
 
 // The last page is padded with zeros. filemap_read takes a page and then looks at the size, under no lock, and a drop takes no page
 // out of a reader's hand. One that loses its processor in between gets the padding as data, if the size rises meanwhile.
-// So a rise waits for every reader that has made a request. For a splice that has made none there is only Table.slack.
+// So a rise waits for every reader that has made a request. Where one need make none, as a splice from Linux 6.5, it waits for all who have the file open.
 
 // fewThreads is how many readers a file remembers before it looks for those that have ended.
 const fewThreads = 256
@@ -102,7 +102,7 @@ func (f *File) outlastReaders(ctx context.Context, writer uint32) error {
 	defer cancel()
 	passed := false
 	f.unlocked(func() {
-		passed = f.table.kernel.AwaitReaders(ctx, slices.DeleteFunc(threads, func(thread uint32) bool { return thread == writer }))
+		passed = f.table.kernel.AwaitReaders(ctx, f.inode, slices.DeleteFunc(threads, func(thread uint32) bool { return thread == writer }))
 	})
 	if !passed {
 		return paddock.ErrUnavailable

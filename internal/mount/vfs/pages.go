@@ -71,9 +71,10 @@ func (f *File) Load(ctx context.Context, thread uint32, offset uint64, into []by
 	serve := func() (err error) {
 		unpark()
 		f.admit(l)
-		f.doubtIfCleared(l)
 		f.unlocked(func() { n, err = read() })
-		f.loaded(l, into[:n])
+		if f.loaded(l, into[:n]); err == nil {
+			err = f.mendReads(ctx)
+		}
 		if err == nil {
 			f.notePadding(thread, offset+uint64(n))
 		}
@@ -89,6 +90,9 @@ func (f *File) Load(ctx context.Context, thread uint32, offset uint64, into []by
 		}
 		if err != nil {
 			return err
+		}
+		if f.mayBeCleared(l) {
+			return errMayBeCleared
 		}
 		return serve()
 	})

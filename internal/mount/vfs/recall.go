@@ -35,7 +35,7 @@ func (f *File) giveBack() {
 		if f.await(ctx, func() bool { return f.offers == 0 }) != nil {
 			continue
 		}
-		f.outlastReads(ctx)
+		f.outlastReads(ctx)()
 		f.closed = true
 		err := f.await(ctx, func() bool { return f.users == 0 || !f.mayGoOn(lock) })
 		if err != nil || f.offers > 0 || time.Now().Before(f.turnEnds) || !f.mayGoOn(lock) || f.users > 0 {

@@ -64,11 +64,11 @@ func (f *File) HasShrunkUnseen(known uint64) (size uint64, shrunk bool) {
 }
 
 // MayBlockReplies reports whether a reply with a new mtime would have its caller wait for a load, where no signal ends that.
-// A kernel whose read(2) uses the pages drops them then.
+// The kernel drops the pages then.
 func (f *File) MayBlockReplies() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.mayBlockReplies()
 }
 
-func (f *File) mayBlockReplies() bool { return f.padding.cachedReads && len(f.unanswered) > 0 }
+func (f *File) mayBlockReplies() bool { return len(f.unanswered) > 0 }

@@ -39,8 +39,11 @@ func (f *File) WriteBack(offset uint64, data []byte, take func() bool, abandon f
 	} else {
 		f.unlocked(func() { taken = take() })
 	}
+	if f.wroteBack <= f.copiedAfter {
+		f.wroteBackTo = s
+	}
 	f.serial++
-	f.wroteBack = f.serial
+	f.wroteBack, f.wroteBackTo = f.serial, span{min(s.from, f.wroteBackTo.from), max(s.to, f.wroteBackTo.to)}
 	for _, index := range f.pagesIn(s) {
 		f.setPage(index, page{load: f.pages[index].load, writeBack: f.serial, sum: sumOf(data, index-s.from)})
 	}

@@ -11,6 +11,7 @@
 //  4. A write first drops the pages that it covers, so that no older page is written back over it (drop.go).
 //  5. The size does not rise over the padding of a page that a reader has in hand (padding.go).
 //  6. If a page leaves the kernel while a direct read may be filling it, the next sync fails (pinned.go). A recall first waits for the read (evict.go).
+//  7. A recall or a direct change waits for the reads of pages that are under way, and one that it overtakes is mended before the next load (reads.go).
 //
 // A file that is only written, or only read with read(2), needs no delegation here, unless a Write asks for one.
 //
@@ -68,6 +69,8 @@ type Kernel interface {
 	MayBeReadInto(inode paddock.Inode, landed func() bool) bool
 	// MapsDropPages reports whether an mmap(2) can drop every page of its file, with no request.
 	MapsDropPages() bool
+	// ReadsAlone reports whether one process makes direct reads into a map of the file, cannot call mmap(2) during one, and shares the file with no other.
+	ReadsAlone(paddock.Inode) bool
 	// Sweep is Invalidate for the pages of a range.
 	Sweep(inode paddock.Inode, offset, end uint64)
 	// WriteBack writes back the dirty pages, and leaves them.
@@ -88,8 +91,8 @@ type Kernel interface {
 	MaySeek(thread uint32) bool
 	// HasEnded reports whether the thread is gone. It never waits.
 	HasEnded(thread uint32) bool
-	// AwaitReaders reports true once none of the threads can have taken a page before this call, and have yet to look at the size.
-	AwaitReaders(ctx context.Context, threads []uint32) bool
+	// AwaitReaders reports true once none of the threads can have taken a page before this call, and have yet to look at the size. Nor can any that reads unasked.
+	AwaitReaders(ctx context.Context, inode paddock.Inode, threads []uint32) bool
 }
 
 // A Client holds the delegations, and the bytes that are not yet published.
@@ -102,6 +105,8 @@ type Client interface {
 	// Writes reports whether the file is open for writing, or has bytes to publish.
 	Writes(paddock.Inode) bool
 	IsDirty(paddock.Inode) bool
+	// WasStoredOver reports whether the write-backs since the latest write may have changed the bytes at the offset, to others than these.
+	WasStoredOver(ctx context.Context, inode paddock.Inode, offset uint64, data []byte) bool
 	IsCopying(paddock.Inode) bool
 	Publish(context.Context, paddock.Inode)
 	Between(inode paddock.Inode, thread uint32)

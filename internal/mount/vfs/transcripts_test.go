@@ -153,7 +153,8 @@ func (w *world) do(ctx context.Context, words []string) {
 		_, lent := w.table.Found(inode, locked(w, func() uint64 { return w.size }))
 		w.say("attributes lent:", lent)
 	case "pread": // which goes on until "returned"
-		err = w.file.BeginRead(ctx, uint32(n), func() bool { return locked(w, func() bool { return w.returned }) })
+		w.file.ExpectCachedReads()
+		err = w.file.BeginRead(ctx, uint32(n), w)
 		w.say("reads")
 	case "returned":
 		w.with(func() { w.returned = true })
@@ -234,13 +235,29 @@ func (w *world) do(ctx context.Context, words []string) {
 func (w *world) fault(ctx context.Context, index uint64) error {
 	w.with(func() { w.locked[index] = true })
 	page := make([]byte, pageBytes)
-	defer w.with(func() { w.pages[index] = page; delete(w.locked, index) })
 	_, err := w.file.Load(ctx, reader, index*pageBytes, page, func() (int, error) {
 		w.say("load", index, "at size", locked(w, func() uint64 { return w.kernelSize }))
 		w.with(func() { w.until(func() bool { return !w.silent }) })
 		return copy(page, "bytes"), nil
 	})
+	w.with(func() {
+		if delete(w.locked, index); err == nil {
+			w.pages[index] = page
+		}
+	})
 	return err
+}
+
+func (w *world) Returned() bool { return locked(w, func() bool { return w.returned }) }
+
+func (w *world) Mend(context.Context) error {
+	w.say("mend the read")
+	return nil
+}
+
+// WasStoredOver goes by the first byte, which is all that a store changes.
+func (w *world) WasStoredOver(_ context.Context, _ paddock.Inode, offset uint64, _ []byte) bool {
+	return offset == 0
 }
 
 func (w *world) Expire(paddock.Inode) { w.say("expire") }
@@ -330,7 +347,7 @@ func (w *world) HasLeft(uint32) bool { return false }
 
 func (w *world) HasEnded(uint32) bool { return false }
 
-func (w *world) AwaitReaders(_ context.Context, threads []uint32) bool {
+func (w *world) AwaitReaders(_ context.Context, _ paddock.Inode, threads []uint32) bool {
 	if locked(w, func() bool { return w.starved }) {
 		w.say("await", threads)
 	}
@@ -368,6 +385,8 @@ func (w *world) Between(paddock.Inode, uint32)          { w.say("end the call") 
 func (w *world) Patience() time.Duration                { return time.Minute }
 
 func (w *world) MapsDropPages() bool { return true }
+
+func (w *world) ReadsAlone(paddock.Inode) bool { return true }
 
 func (w *world) MayBeReadInto(_ paddock.Inode, landed func() bool) bool {
 	pinned := locked(w, func() *bool { return w.pinned })

@@ -13,4 +13,4 @@ Under Linux 7.3 with full preemption, 400 processes on one CPU sent a short log 
 
 That does not show that it cannot happen. A reader must lose its CPU within a few instructions, and we know no way to stop it there. So there is no case.
 
-Readers that make a request [are now waited for](../../decisions/older-kernels.md#a-follower-reads-padding). For the others we know of no fix. A page is dropped whoever has it in hand, and nothing tells when they have let go.
+Readers that make a request [are now waited for](../../decisions/older-kernels.md#a-follower-reads-padding). For the others the mount [now looks at every thread that it knows to have the file](../../decisions/one-state-for-every-read.md#zeros).

@@ -1,0 +1,252 @@
+package proc
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+// mostBuffers is the kernel's limit for one call.
+const mostBuffers = 1024
+
+// A Reading is what can be told of a read whose memory is not seen.
+type Reading struct {
+	// Buffers is no less than the number that it has. A read by a thread of the kernel counts as having one.
+	Buffers int
+	ByRing  bool
+	// IsFirstTry says that an io_uring is seen to submit it just now.
+	IsFirstTry bool
+}
+
+// Reading is for the caller of a READ or a GETATTR. The numbers of 32-bit calls are those of no 64-bit call that reads.
+func (ts *Threads) Reading(caller Thread) Reading {
+	const readv32, preadv386, preadvARM, preadv2i386, preadv2ARM = 145, 333, 361, 378, 392
+	call, _ := ts.Call(caller)
+	stack := ts.Stack(caller)
+	switch {
+	case stack.has(" io_submit_sqes") && call.Number == unix.SYS_IO_URING_ENTER:
+		return Reading{caller.mostSubmittedBuffers(call), true, true}
+	case stack.has(" io_read") || stack.has("io_issue_sqe") || call.Number == unix.SYS_IO_URING_ENTER || stack == nil && call.Number < 0:
+		return Reading{mostBuffers, true, stack.has(" io_submit_sqes")}
+	case call.Number == unix.SYS_IO_SUBMIT:
+		if vectors, all := caller.submitted(call, aioPreadv); len(vectors) > 0 || !all {
+			return Reading{Buffers: mostBuffers}
+		}
+	case slices.Contains([]int{unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2, readv32, preadv386, preadvARM, preadv2i386, preadv2ARM}, call.Number):
+		return Reading{Buffers: int(min(uint32(call.Args[2]), mostBuffers))}
+	}
+	return Reading{Buffers: 1}
+}
+
+// Seeks reports whether a call that asks for an open file's size is lseek(2), on amd64 or arm64.
+func (c Call) Seeks() bool {
+	const lseek32, llseek32 = 19, 140 // the first is readv(2) on amd64, which is taken for a read
+	return c.Number == unix.SYS_LSEEK || c.Number == llseek32 || c.Number == lseek32 && !c.IsRead()
+}
+
+// HasLeftPages reports whether the thread has ended, or is seen to sleep where it takes no pages of a file.
+func (t Thread) HasLeftPages() bool {
+	turns := t.read("schedstat")
+	stack := Stack(t.read("stack"))
+	return turns == nil || stack.has("+0x") && !stack.takesPages() && !stack.has(" fuse_do_getattr") && !t.IsRunnable() && string(t.read("schedstat")) == string(turns)
+}
+
+// takesPages reports whether the thread is in a read or a splice from the page cache, and past the GETATTR with which that may begin.
+func (s Stack) takesPages() bool {
+	return s.has(" filemap_read+") || s.has(" filemap_get_pages") || s.has(" filemap_splice_read") || s.has("generic_file_buffered_read")
+}
+
+// AwaitsNextPage reports whether a thread that sleeps in a read of pages has copied all that it had in hand.
+func (t Thread) AwaitsNextPage() bool {
+	stack := Stack(t.read("stack"))
+	return stack.takesPages() && !stack.has("_fault") && (t.AwaitsPage() || stack.has("request_wait_answer") || t.AwaitsAnswer())
+}
+
+// PossibleReaders returns the threads of the machine that may be in a read of the file: those that are not idle, and may have it open.
+func PossibleReaders(file File) (threads []Thread) {
+	var mu sync.Mutex
+	var all errgroup.Group
+	all.SetLimit(runtime.GOMAXPROCS(0))
+	for _, process := range Leaders() {
+		all.Go(func() error {
+			busy := slices.DeleteFunc(threadsOf(strconv.Itoa(int(process))), Thread.sleepsIdly)
+			if len(busy) > 0 && int(process) != os.Getpid() && busy[0].mayRead(file) {
+				mu.Lock()
+				defer mu.Unlock()
+				threads = append(threads, busy...)
+			}
+			return nil
+		})
+	}
+	_ = all.Wait()
+	return threads
+}
+
+// Families returns every thread of the threads' processes, and of their descendants.
+func Families(roots []Thread) (threads []Thread) {
+	seen := map[Thread]bool{0: true, Thread(os.Getpid()): true}
+	for pending := slices.Clone(roots); len(pending) > 0; pending = pending[1:] {
+		process := pending[0].Leader()
+		if seen[process] {
+			continue
+		}
+		seen[process] = true
+		for _, thread := range threadsOf(strconv.Itoa(int(process))) {
+			threads, pending = append(threads, thread), append(pending, thread.children()...)
+		}
+	}
+	return threads
+}
+
+func (t Thread) children() (children []Thread) {
+	for word := range strings.FieldsSeq(glance(t.path("children"))) {
+		child, _ := strconv.ParseUint(word, 10, 32)
+		children = append(children, Thread(child))
+	}
+	return children
+}
+
+// mayRead goes by the thread's descriptors. A ring can have the file under none, as can the kernel's NFS server.
+func (t Thread) mayRead(file File) bool {
+	names := namesIn(t.path("fd"))
+	return strings.HasPrefix(glance(t.path("comm")), "nfsd") || len(t.ringsAmong(names)) > 0 || slices.ContainsFunc(names, func(name string) bool {
+		_, inode, err := Identify(t.path("fd/" + name))
+		return err == nil && inode == file.Inode || errors.Is(err, os.ErrPermission) // an overlay shows another device
+	})
+}
+
+func (t Thread) sleepsIdly() bool {
+	place := glance(t.path("wchan"))
+	return place == "" || slices.ContainsFunc(idlePlaces, func(idle string) bool { return strings.Contains(place, idle) })
+}
+
+// idlePlaces are parts of the names of functions that no read of pages sleeps in. They spare most threads the reading of their stacks.
+var idlePlaces = []string{"futex", "poll", "select", "nanosleep", "pipe_", "do_wait", "sig", "_thread", "kthread"}
+
+// AwaitPageReaders returns once each of the threads has slept, or has been in its own code. No read runs for long once its next page is missing,
+// so a second of processor time counts too, as it must for a thread that stays in the kernel or that may not be sampled.
+// It returns those that sleep in a read of some file's pages.
+func AwaitPageReaders(ctx context.Context, threads []Thread) (asleep []Thread, _ error) {
+	const firstPause, lastPause = 50 * time.Microsecond, 2 * time.Millisecond
+	// One whose time stands still over several ticks has no processor, so its stack is true.
+	const starvedAfter = 25 * time.Millisecond
+	type watch struct {
+		since time.Time
+		ran   time.Duration
+		timer *userTimer
+	}
+	watched := map[Thread]watch{}
+	defer func() {
+		for _, w := range watched {
+			w.timer.stop()
+		}
+	}()
+	settled := func(t Thread) bool {
+		if t.sleepsIdly() {
+			return true
+		}
+		if !t.IsRunnable() {
+			turns := t.read("schedstat")
+			stack := Stack(t.read("stack"))
+			if !t.IsRunnable() && string(t.read("schedstat")) == string(turns) {
+				if stack.takesPages() {
+					asleep = append(asleep, t)
+				}
+				return true
+			}
+		}
+		w, known := watched[t]
+		if !known {
+			watched[t] = watch{time.Now(), t.hasRun(), t.startUserTimer()}
+			return false
+		}
+		if ran := t.hasRun(); ran != w.ran || time.Since(w.since) < starvedAfter {
+			return w.timer.hasFired() || ran-w.ran > time.Second
+		}
+		stack := Stack(t.read("stack"))
+		return stack.has("+0x") && !stack.takesPages() && t.hasRun() == w.ran
+	}
+	threads = slices.Clone(threads)
+	for pause := firstPause; ; pause = min(2*pause, lastPause) {
+		if threads = slices.DeleteFunc(threads, settled); len(threads) == 0 {
+			return asleep, nil
+		}
+		if !wait.For(ctx, pause) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// The offsets at which a process maps the counts of an io_uring, and its submissions.
+const ringCountsAt, ringEntriesAt = 0, 0x10000000
+
+// ringMemory returns the start of that part of the ring which has the descriptor, or nil if it is not to be seen.
+func (t Thread) ringMemory(descriptor uint32, offset, most uint64) []byte {
+	inode := field(t.fdinfo(descriptor), "ino")
+	for line := range strings.Lines(string(t.unlessDeadlocked(func() []byte { return t.read("maps") }))) {
+		var from, to, at uint64
+		var permissions, device, number string
+		if !strings.Contains(line, "[io_uring]") {
+			continue
+		}
+		fmt.Sscanf(line, "%x-%x %s %x %s %s", &from, &to, &permissions, &at, &device, &number)
+		if memory := make([]byte, min(to-from, most)); at == offset && number == inode && t.readMemory(from, memory) {
+			return memory
+		}
+	}
+	return nil
+}
+
+// mostSubmittedBuffers is for a thread that is submitting to a ring. No program may reuse an entry until that is done.
+func (t Thread) mostSubmittedBuffers(call Call) (buffers int) {
+	const registeredRing, entryBytes, lengthAt, mostEntries = 1 << 4, 64, 24, 1 << 16
+	const opReadv, opReadvFixed = 1, 60
+	entries := t.ringMemory(uint32(call.Args[0]), ringEntriesAt, mostEntries*entryBytes)
+	if entries == nil || call.Args[3]&registeredRing != 0 {
+		return mostBuffers
+	}
+	buffers = 1
+	for entry := range slices.Chunk(entries, entryBytes) {
+		if entry[0] == opReadv || entry[0] == opReadvFixed {
+			buffers = max(buffers, int(min(binary.NativeEndian.Uint32(entry[lengthAt:]), mostBuffers)))
+		}
+	}
+	return buffers
+}
+
+// HasOneRingRequest reports whether the process's rings are seen to have exactly one submission more than they have completions and waiting polls.
+func (t Thread) HasOneRingRequest() bool {
+	var requests uint32
+	for _, name := range t.ringsAmong(namesIn(t.path("fd"))) {
+		descriptor, _ := strconv.ParseUint(name, 10, 32)
+		info := t.fdinfo(uint32(descriptor))
+		submitted, err := strconv.ParseUint(field(info, "SqTail"), 10, 32)
+		completed, _ := strconv.ParseUint(field(info, "CqTail"), 10, 32)
+		if err != nil { // later kernels show nothing while the ring is locked, and keep both pairs of counts and then their masks and sizes side by side
+			var counts struct{ SqHead, SqTail, CqHead, CqTail, SqMask, CqMask, SqEntries, CqEntries uint32 }
+			_, err := binary.Decode(t.ringMemory(uint32(descriptor), ringCountsAt, uint64(binary.Size(counts))), binary.NativeEndian, &counts)
+			if err != nil || counts.SqMask+1 != counts.SqEntries || counts.CqMask+1 != counts.CqEntries {
+				return false
+			}
+			submitted, completed = uint64(counts.SqTail), uint64(counts.CqTail)
+		}
+		its := uint32(submitted-completed) - waitingPolls(string(info))
+		if requests += its; its > 1 {
+			return false
+		}
+	}
+	return requests == 1
+}
