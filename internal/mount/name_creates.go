@@ -64,7 +64,7 @@ func (fs *filesystem) outlastCreate(r *request, attr api.Attr, err error) (api.A
 // checkTaken gives ESTALE for an open that the kernel might refuse, though the servers would not.
 // Only the kernel knows what a security module allows, so no create empties a file.
 func (fs *filesystem) checkTaken(r *request, found *api.Attr, flags int) error {
-	if r.caller.UID == 0 && !r.thread().Has(unix.CAP_DAC_OVERRIDE) { // to the servers, user 0 has every capability
+	if r.caller.UID == 0 && !r.asker().Has(unix.CAP_DAC_OVERRIDE) { // to the servers, user 0 has every capability
 		return syscall.ESTALE
 	}
 	if flags&syscall.O_TRUNC != 0 && found.Size > 0 {

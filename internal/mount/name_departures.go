@@ -48,7 +48,7 @@ func (fs *filesystem) checksDeparted(r *request, at dentry.Place, found paddock.
 	if dir.ID == 0 {
 		return dir
 	}
-	if stack := fs.threads.Stack(r.thread()); !stack.Revalidates() || stack.HoldsParent() {
+	if stack := r.asker().Stack(); !stack.Revalidates() || stack.HoldsParent() {
 		return dentry.Alias{}
 	}
 	return dir

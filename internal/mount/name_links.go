@@ -31,7 +31,7 @@ func newLinked() linked {
 }
 
 // needsSpare notes a look-up, and reports whether its count of names must be raised.
-func (l linked) needsSpare(by proc.Thread, attr *api.Attr) bool {
+func (l linked) needsSpare(by *proc.Caller, attr *api.Attr) bool {
 	if attr.Links > 1 && attr.Mode&unix.S_IFMT != unix.S_IFDIR {
 		l.Add(attr.Inode, struct{}{})
 	}
@@ -51,7 +51,7 @@ func (l linked) looksUnlinked(attr *api.Attr) bool {
 func (fs *filesystem) link(r *request, source paddock.Inode, name string) (api.Attr, error) {
 	attr, err := fs.client.Link(r.ctx, r.caller, source, r.inode, name)
 	found := fs.trails.Of(r.thread()).File
-	if !errors.Is(err, syscall.ESTALE) || found.Inode != source || !linksByName(r.thread()) {
+	if !errors.Is(err, syscall.ESTALE) || found.Inode != source || !linksByName(r.asker()) {
 		return attr, err
 	}
 	for errors.Is(err, syscall.ESTALE) && time.Since(r.ctx.began) < fs.client.Patience() {
@@ -66,7 +66,7 @@ func (fs *filesystem) link(r *request, source paddock.Inode, name string) (api.A
 }
 
 // linksByName reports whether the thread is seen to link a path's last name. With flags it may mean a descriptor's file.
-func linksByName(by proc.Thread) bool {
-	call, _ := by.AwaitBlocked()
+func linksByName(by *proc.Caller) bool {
+	call := by.Call()
 	return call.Number == unix.SYS_LINKAT && uint32(call.Args[4]) == 0
 }

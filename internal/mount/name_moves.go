@@ -59,7 +59,7 @@ func (fs *filesystem) followMove(r *request, now dentry.Sighting) {
 		return
 	}
 	// If this fails, the directory gets a new node.
-	renames := r.thread().IsIn(unix.SYS_RENAMEAT2)
+	renames := r.asker().IsIn(unix.SYS_RENAMEAT2)
 	var err error
 	switch {
 	case renames && dir.Place.Parent == now.At.Parent && !dir.IsSetAside(): // its lock keeps us out, but the node is in that parent already

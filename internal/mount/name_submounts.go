@@ -124,7 +124,7 @@ func (fs *filesystem) parkMoved(r *request, node uint64, dir *client.Answer) {
 
 // spareBearers returns the failure that must take the place of a look-up's outcome, if any.
 func (fs *filesystem) spareBearers(r *request, at dentry.Place, had dentry.Alias, found paddock.Inode, err error) error {
-	if fs.underWay(moveKey{kind: fetching, at: at}) != nil && r.thread().IsIn(unix.SYS_RENAMEAT2) {
+	if fs.underWay(moveKey{kind: fetching, at: at}) != nil && r.asker().IsIn(unix.SYS_RENAMEAT2) {
 		return errTryAgain
 	}
 	var failure error
@@ -192,7 +192,7 @@ func (fs *filesystem) spareFound(r *request, at dentry.Place, found paddock.Inod
 	}
 	dir := fs.nodes.LatestOf(found)
 	unparked := fs.isParking(dir)
-	if (unparked || dir.Roams && dir.Place != at) && r.thread().MayBeIn(unix.SYS_RENAMEAT2) {
+	if (unparked || dir.Roams && dir.Place != at) && r.asker().MayBeIn(unix.SYS_RENAMEAT2) {
 		fs.fetch(at)
 	}
 	if unparked {

@@ -39,7 +39,7 @@ func (fs *filesystem) disguise(r *request, source, now dentry.Sighting, found *a
 }
 
 func (fs *filesystem) disguiseTarget(r *request, source dentry.Sighting, target *api.Attr) disguise {
-	call, _ := r.thread().AwaitBlocked()
+	call := r.asker().Call()
 	flags, seen := call.Args[4], call.Number == unix.SYS_RENAMEAT2
 	same := source.Inode == target.Inode
 	if seen && flags&unix.RENAME_NOREPLACE == 0 && !same && (source.Kind == syscall.S_IFDIR) == target.IsDir() {

@@ -53,7 +53,7 @@ func missingPowers(writable bool) (missing []string) {
 	if os.Geteuid() != 0 {
 		return []string{"user 0: run it with sudo"}
 	}
-	self := proc.Self()
+	self := proc.Self().Record()
 	if !self.ReachesAllUsers() {
 		return []string{"the powers of root outside any user namespace: make the mount on the host, and bind it into the container"}
 	}

@@ -112,7 +112,7 @@ func (fs *filesystem) fillFound(r *request, at dentry.Place, answer *client.Answ
 		fs.holds.forget(out.NodeId, 1)
 		fs.acls.modes.forget(out.NodeId, 1)
 		out.NodeId = fs.nodes.Twin(answer.Inode)
-	case fs.linked.needsSpare(r.thread(), &answer.Attr):
+	case fs.linked.needsSpare(r.asker(), &answer.Attr):
 		out.Nlink++
 	case r.prompt():
 		out.SetAttrTimeout(fs.loans.make(answer.AttrLasts))

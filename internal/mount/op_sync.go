@@ -28,7 +28,7 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	fs.mendOffset(f)
 	var err error
 	// Each child of a process that has a map closes the file as it starts, and must not pay for a look at every page.
-	if f.stores && f.record.MayHaveStores() && !r.thread().IsExecuting() && r.thread().MayBeIn(unix.SYS_CLOSE) {
+	if f.stores && f.record.MayHaveStores() && !r.asker().IsExecuting() && r.asker().MayBeIn(unix.SYS_CLOSE) {
 		err = f.record.TakeStores(r.ctx, 0, math.MaxInt64)
 	}
 	f.record.Flush()

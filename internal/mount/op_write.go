@@ -23,7 +23,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		return uint32(len(data)), r.endChange(nil)
 	}
 	r.caller.LacksFsetid = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0
-	writer := r.thread()
+	writer := r.asker()
 	r.caller.IsGateway = func() bool { return writer.Program() == nfsServer }
 	if f.direct { // any other holds pages that the visitor may need
 		fs.acls.modes.await(r.ctx, in.NodeId)
@@ -47,7 +47,7 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	}
 	synced := in.Flags&syscall.O_DSYNC != 0
 	if part.Call != nil && !call.IsCounted() {
-		fs.doubtUnseen(r.thread(), f, &part, in.Unique, synced)
+		fs.doubtUnseen(r.asker(), f, &part, in.Unique, synced)
 	}
 	if !f.direct && err == nil {
 		taken := fs.watchPaged(r, f, call, &part, synced)

@@ -10,7 +10,7 @@ import (
 // The NFS server truncates as root, for a client that is not.
 
 func (r *request) findFsetid() {
-	r.caller.LacksFsetid = r.caller.UID == 0 && !r.thread().Has(unix.CAP_FSETID)
+	r.caller.LacksFsetid = r.caller.UID == 0 && !r.asker().Has(unix.CAP_FSETID)
 }
 
 // noteFsetid leaves out chmod(2), whose mode the kernel has limited already.

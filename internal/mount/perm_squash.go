@@ -25,14 +25,14 @@ func (fs *filesystem) checkSquashedAccess(r *request, attr *api.Attr) error {
 		fs.client.May(r.caller, attr, access.Read|access.Write|access.Execute) == nil {
 		return nil
 	}
-	call, _ := r.thread().AwaitBlocked()
+	call := r.asker().Call()
 	want := call.AsksAccess()
-	steps := attr.IsDir() && (call.ChangesDirectory() || !keepsFailedNames() && fs.threads.Stack(r.thread()).Steps())
+	steps := attr.IsDir() && (call.ChangesDirectory() || !keepsFailedNames() && r.asker().Stack().Steps())
 	if steps {
 		want = access.Search
 	}
 	refusal := fs.client.May(r.caller, attr, want)
-	if refusal == nil || !r.thread().HasUser(r.caller.UID) {
+	if refusal == nil || !r.asker().HasUser(r.caller.UID) {
 		return nil
 	}
 	if steps {

@@ -33,29 +33,29 @@ func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) 
 	if !fusedev.MayFollowStep(header) {
 		fs.trails.Leave(caller)
 	}
+	ctx := &signalWatch{caller: caller, record: proc.Caller{Thread: caller, Files: fs.threads}, interrupted: interrupted, began: time.Now()}
 	return request{
-		ctx:    &signalWatch{caller: caller, interrupted: interrupted, began: time.Now()},
+		ctx:    ctx,
 		inode:  fs.nodes.Inode(header.NodeId),
-		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: caller.Groups, UserNamespace: caller.UserNamespace, Thread: header.Pid, Within: caller.Within},
+		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: ctx.record.Groups, UserNamespace: ctx.record.UserNamespace, Thread: header.Pid, Within: caller.Within},
 		fs:     fs,
 	}
 }
 
 func (r *request) thread() proc.Thread { return r.ctx.caller }
 
-// callIn returns the system call that a request serves. Its caller may first need a CPU on which to fall asleep.
-// It fails for a caller that a security module hides, whose reads and writes are therefore refused.
+// asker returns what /proc shows of the request's caller.
+func (r *request) asker() *proc.Caller { return &r.ctx.record }
+
+// callIn returns the system call that a request serves. It fails for a caller that a security module hides, whose reads and writes are therefore refused.
 func (fs *filesystem) callIn(r *request) (proc.Call, error) {
-	for began := time.Now(); ; {
-		call, known := fs.threads.Call(r.thread())
-		switch {
-		case call.Number == proc.Hidden:
-			return call, fs.refuseHidden(r)
-		case known:
-			return call, nil
-		case time.Since(began) > fs.client.Patience():
-			return call, paddock.ErrUnavailable
-		}
+	switch call, known := r.asker().AwaitCall(fs.client.Patience()); {
+	case call.Number == proc.Hidden:
+		return call, fs.refuseHidden(r)
+	case !known:
+		return call, paddock.ErrUnavailable
+	default:
+		return call, nil
 	}
 }
 

@@ -28,6 +28,7 @@ const (
 // timer or channel until somebody asks for Done. It must not be used after stop.
 type signalWatch struct {
 	caller      proc.Thread
+	record      proc.Caller // here, to share its allocation
 	interrupted <-chan struct{}
 	began       time.Time
 	// savesWrites marks a write or a close. A process that nobody has told to

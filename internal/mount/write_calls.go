@@ -64,11 +64,11 @@ func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, leng
 //
 // A synced call through the pages that finished has sent an FSYNC, which ended it while the thread lived. Any other may have lost a part
 // if the kernel has withdrawn a request since, or if the part was full and a fatal signal may have kept the next bytes from being paged in.
-func (fs *filesystem) doubtUnseen(thread proc.Thread, f *openFile, part *client.Part, unique uint64, synced bool) {
-	process, isUsers := thread.UserProcess()
-	if !isUsers {
+func (fs *filesystem) doubtUnseen(writer *proc.Caller, f *openFile, part *client.Part, unique uint64, synced bool) {
+	if writer.IsKernelThread() {
 		return
 	}
+	thread, process := writer.Thread, writer.Process()
 	full := len(part.Data) == maxPartBytes || !f.direct && (part.Offset+uint64(len(part.Data)))%4096 == 0
 	part.Call.Torn = func() bool {
 		return (synced && !f.direct || fs.device.LastWithdrawn() > unique || full && process.DiesOfSignal()) && thread.IsDying()

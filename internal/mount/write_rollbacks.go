@@ -21,7 +21,7 @@ func (fs *filesystem) mayBeRollback(r *request, f *openFile, size uint64) bool {
 	if call.Number == unix.SYS_FTRUNCATE || call.Number == unix.SYS_OPENAT || call.Number == unix.SYS_OPENAT2 {
 		return false
 	}
-	if stack := fs.threads.Stack(r.thread()); stack != nil {
+	if stack := r.asker().Stack(); stack != nil {
 		return !stack.Truncates()
 	}
 	held, err := fs.peek(r.inode, fs.unchanged(r.inode), func(int) {})

@@ -129,7 +129,7 @@ func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part) error 
 func (f *openFile) takeFetched(r *request, part client.Part) error {
 	own := *r
 	part.Counted = false
-	own.ctx = &signalWatch{caller: r.thread(), interrupted: r.ctx.interrupted, began: time.Now(), savesWrites: true}
+	own.ctx = &signalWatch{caller: r.thread(), record: proc.Caller{Thread: r.thread(), Files: r.fs.threads}, interrupted: r.ctx.interrupted, began: time.Now(), savesWrites: true}
 	defer own.ctx.stop()
 	err := f.take(&own, part, false)
 	if err != nil && own.ctx.Err() != nil {

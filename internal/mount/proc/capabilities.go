@@ -12,36 +12,39 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 )
 
-// Has reports whether the thread is seen to have the capability over every user, and not just those of its container.
-func (t Thread) Has(capability int) bool {
-	return t.capabilities()&(1<<capability) != 0 && t.ReachesAllUsers()
+// Has reports whether the caller is seen to have the capability over every user, and not just those of its container.
+func (c *Caller) Has(capability int) bool {
+	return c.capabilities()&(1<<capability) != 0 && c.ReachesAllUsers()
 }
 
-// ReachesAllUsers reports whether the thread's user namespace has every user of the machine, as the first one does.
-func (t Thread) ReachesAllUsers() bool {
-	return slices.Equal(strings.Fields(string(t.read("uid_map"))), []string{"0", "0", "4294967295"})
+// ReachesAllUsers reports whether the caller's user namespace has every user of the machine, as the first one does.
+func (c *Caller) ReachesAllUsers() bool {
+	return slices.Equal(strings.Fields(string(c.userMap())), []string{"0", "0", "4294967295"})
 }
 
 var ownUsers = sync.OnceValue(func() []byte { return Thread(os.Getpid()).read("uid_map") })
 
-// UserNamespace returns nil unless the thread is in another than the mount's, as in a rootless container.
-func (t Thread) UserNamespace() *api.UserNamespace {
-	users := t.read("uid_map")
+// UserNamespace returns nil unless the caller is in another than the mount's, as in a rootless container.
+func (c *Caller) UserNamespace() *api.UserNamespace {
+	users := c.userMap()
 	if len(users) == 0 || bytes.Equal(users, ownUsers()) {
 		return nil
 	}
-	return t.Privileges()
+	return c.Privileges()
 }
 
-// Privileges returns the thread's capabilities, and whom they reach, in whichever namespace.
-func (t Thread) Privileges() *api.UserNamespace {
-	return &api.UserNamespace{Capabilities: t.capabilities(), UIDs: outerIDs(t.read("uid_map")), GIDs: outerIDs(t.read("gid_map"))}
+// Privileges returns the caller's capabilities, and whom they reach, in whichever namespace.
+func (c *Caller) Privileges() *api.UserNamespace {
+	var groups []byte
+	return &api.UserNamespace{Capabilities: c.capabilities(), UIDs: outerIDs(c.userMap()), GIDs: outerIDs(c.once("gid_map", &groups))}
 }
 
-func (t Thread) capabilities() uint64 {
-	effective, _ := strconv.ParseUint(field(t.read("status"), "CapEff"), 16, 64)
+func (c *Caller) capabilities() uint64 {
+	effective, _ := strconv.ParseUint(c.field("CapEff"), 16, 64)
 	return effective
 }
+
+func (c *Caller) userMap() []byte { return c.once("uid_map", &c.users) }
 
 func outerIDs(idMap []byte) (ranges []api.IDRange) {
 	for line := range strings.Lines(string(idMap)) {

@@ -45,6 +45,7 @@ var errIrregular = errors.New("it is not a regular file")
 // describe also finds a FUSE inode that the kernel has given up, as it does that of a lost lock at a rejoin.
 // Every stat of that fails, but its handle has its number. Its Device is 0 if its mount is not in the process's table.
 func describe(pid, number int) (Descriptor, error) {
+	looks.Add(1)
 	d, stat := Descriptor{pid: pid, number: number}, unix.Statx_t{}
 	err := unix.Statx(unix.AT_FDCWD, d.path(), unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_INO|unix.STATX_TYPE, &stat)
 	if err == nil && stat.Mode&unix.S_IFMT != unix.S_IFREG {

@@ -25,12 +25,12 @@ func (t Thread) AccessTarget(call Call) (fd int, err error) {
 }
 
 // LooksUpInListing reports whether the thread asks about a name in a directory that it has open, and has read from.
-func (t Thread) LooksUpInListing() bool {
-	call, _ := t.AwaitBlocked()
+func (c *Caller) LooksUpInListing() bool {
+	call := c.Call()
 	if call.Number != unix.SYS_NEWFSTATAT && call.Number != unix.SYS_NAME_TO_HANDLE_AT {
 		return false
 	}
-	position := field(t.fdinfo(uint32(call.Args[0])), "pos")
+	position := field(c.Thread.fdinfo(uint32(call.Args[0])), "pos")
 	return position != "" && position != "0"
 }
 

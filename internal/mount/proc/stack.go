@@ -16,21 +16,6 @@ type Stack []byte
 // ShowsStacks is false of a kernel that was built without them.
 var ShowsStacks = sync.OnceValue(func() bool { return Stack(Thread(unix.Getpid()).read("stack")).has("+0x") })
 
-// Stack is for a caller that waits for our answer. A thread has none while it runs, as it does for a moment at each signal.
-func (ts *Threads) Stack(caller Thread) Stack {
-	const tries = 100
-	for range tries {
-		if _, asleep := ts.Call(caller); !asleep {
-			continue
-		}
-		text, _ := ts.read(procFile{caller, "stack"}, readPlainly)
-		if stack := Stack(text); stack.has(" fuse_") || !caller.IsRunnable() && stack.has("+0x") {
-			return stack
-		}
-	}
-	return nil
-}
-
 func (s Stack) has(text string) bool { return bytes.Contains(s, []byte(text)) }
 
 // Revalidates reports whether a look-up checks a name that the kernel has. If it fails, the kernel drops that.

@@ -8,14 +8,14 @@ import (
 )
 
 // IsInStat reports whether the caller of a request for a file's attributes is seen to want them for itself.
-func (t Thread) IsInStat() bool {
+func (c *Caller) IsInStat() bool {
 	amd64 := []int{4, 6} // stat and lstat
-	call, ok := t.AwaitBlocked()
-	return ok && (slices.Contains([]int{unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX}, call.Number) || runtime.GOARCH == "amd64" && slices.Contains(amd64, call.Number))
+	call := c.Call()
+	return slices.Contains([]int{unix.SYS_FSTAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX}, call.Number) || runtime.GOARCH == "amd64" && slices.Contains(amd64, call.Number)
 }
 
 // HoldsFileLock reports whether it is seen to have asked under that file's lock. A link(2) may also ask before it has that.
-func (t Thread) HoldsFileLock() bool {
-	call, ok := t.AwaitBlocked()
-	return ok && call.ChecksUnderLock() && call.Number != unix.SYS_LINKAT
+func (c *Caller) HoldsFileLock() bool {
+	call := c.Call()
+	return call.ChecksUnderLock() && call.Number != unix.SYS_LINKAT
 }

@@ -1,0 +1,52 @@
+package proc
+
+import (
+	"os"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+// The methods here ask about a caller without its request's record, and so read /proc afresh each time.
+
+type plainFiles struct{}
+
+func (plainFiles) Read(t Thread, name string) ([]byte, error) {
+	looks.Add(1)
+	return os.ReadFile(t.path(name))
+}
+
+// Record returns a new record of a thread whose request is not at hand.
+func (t Thread) Record() *Caller { return &Caller{Thread: t, Files: plainFiles{}} }
+
+// IsIn is Caller.IsIn.
+func (t Thread) IsIn(number int) bool { return t.Record().IsIn(number) }
+
+// MayBeIn is Caller.MayBeIn.
+func (t Thread) MayBeIn(number int) bool { return t.Record().MayBeIn(number) }
+
+// IsInStat is Caller.IsInStat.
+func (t Thread) IsInStat() bool { return t.Record().IsInStat() }
+
+// HoldsFileLock is Caller.HoldsFileLock.
+func (t Thread) HoldsFileLock() bool { return t.Record().HoldsFileLock() }
+
+// IsExecuting is Caller.IsExecuting.
+func (t Thread) IsExecuting() bool { return t.Record().IsExecuting() }
+
+// Program is Caller.Program.
+func (t Thread) Program() string { return t.Record().Program() }
+
+// LooksUpInListing is Caller.LooksUpInListing.
+func (t Thread) LooksUpInListing() bool { return t.Record().LooksUpInListing() }
+
+// Stack is Caller.Stack.
+func (ts *Threads) Stack(t Thread) Stack { return (&Caller{Thread: t, Files: ts}).Stack() }
+
+// Call is Caller.AwaitCall, for a moment.
+func (ts *Threads) Call(t Thread) (Call, bool) {
+	return (&Caller{Thread: t, Files: ts}).AwaitCall(10 * time.Millisecond)
+}
+
+// Privileges is Caller.Privileges.
+func (t Thread) Privileges() *api.UserNamespace { return t.Record().Privileges() }
