@@ -48,7 +48,7 @@ device, which must be blank the first time. To add a server, issue it a credenti
 	s.addFlags(command, "keep file data in this directory or block device, at `PATH`")
 	command.Flags().StringVar(&domain, "domain", "", "its failure domain, such as a rack (default its host); copies go to different ones")
 	command.Flags().Var(&capacity, "capacity", "hold no more than this (default all of the disk)")
-	command.Flags().Var(&rebuildRate, "rebuild-rate", "how much to copy from other servers each second, when catching up")
+	command.Flags().Var(&rebuildRate, "rebuild-rate", "how much to copy from other servers each second, and to let them copy, for rebuilds, drains and compaction")
 	command.Flags().Var(&verifyRate, "verify-rate", "how much of its own data to read each second, at most, to find rot")
 	command.AddCommand(newBlockDrainCommand(), newBlockRemoveCommand())
 	return command

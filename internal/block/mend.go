@@ -131,7 +131,7 @@ func (s *server) renewEdges(ctx context.Context, request *MendRequest, data []by
 func (s *server) fetchNeighbours(ctx context.Context, addr string, wanted ArenaRanges, contents []byte, known *rangeSet) {
 	ctx, cancel := context.WithTimeout(ctx, mendTimeout)
 	defer cancel()
-	fetched, err := Fetch.Call(ctx, s.peers.To(addr), &wanted)
+	fetched, err := Fetch.Call(ctx, s.peers.To(addr), &FetchRequest{Arena: wanted.Arena, Ranges: wanted.Ranges})
 	if err != nil || !fetched.intact() {
 		return // renewPage notices whatever is lacking
 	}

@@ -123,16 +123,22 @@ func (s *server) mergeFrom(ctx context.Context, from *source) (wantedBytes uint6
 	return wantedBytes, nil
 }
 
-func (s *server) copyFrom(ctx context.Context, from *source, wanted []Range) error {
-	if err := s.pace.WaitN(ctx, int(TotalLength(wanted))); err != nil {
-		return err
+// pull fetches bytes from a peer, within the rates of both servers.
+func (s *server) pull(ctx context.Context, peer *wire.Client, wanted ArenaRanges) (*FetchReply, error) {
+	if err := s.receiving.WaitN(ctx, int(TotalLength(wanted.Ranges))); err != nil {
+		return nil, err
 	}
-	fetched, err := Fetch.Call(ctx, from.peer, &ArenaRanges{from.arena, wanted})
+	fetched, err := Fetch.Call(ctx, peer, &FetchRequest{Arena: wanted.Arena, Ranges: wanted.Ranges, Paced: true})
+	if err == nil && !fetched.intact() {
+		return nil, fmt.Errorf("on the way here: %w", paddock.ErrCorrupt)
+	}
+	return fetched, err
+}
+
+func (s *server) copyFrom(ctx context.Context, from *source, wanted []Range) error {
+	fetched, err := s.pull(ctx, from.peer, ArenaRanges{from.arena, wanted})
 	if err != nil {
 		return err
-	}
-	if !fetched.intact() {
-		return fmt.Errorf("on the way here: %w", paddock.ErrCorrupt)
 	}
 	for _, r := range fetched.Unreadable {
 		from.unreadable.add(r)
@@ -149,10 +155,13 @@ func (f *FetchReply) intact() bool {
 		TotalLength(f.Ranges) == uint64(len(f.Data)) && slices.Equal(f.Sums, schema.Sums(f.Data))
 }
 
-func (s *server) fetch(_ context.Context, request *ArenaRanges) (*FetchReply, error) {
+func (s *server) fetch(ctx context.Context, request *FetchRequest) (*FetchReply, error) {
 	total := TotalLength(request.Ranges)
 	if checkRanges(request.Ranges) != nil || total > MaxReadBytes {
 		return nil, syscall.EINVAL
+	}
+	if request.Paced && s.sending.WaitN(ctx, int(total)) != nil {
+		return nil, fmt.Errorf("too many are copying from %s: %w", s.name, paddock.ErrBusy)
 	}
 	var held []Range
 	s.volume.inspect(request.Arena, func(h *holding) {

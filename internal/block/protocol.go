@@ -11,7 +11,7 @@ import (
 //msgp:limit arrays:2097152 maps:65536
 //msgp:vartuple WriteRequest Credit Waiver ReadRequest ReadReply RegisterRequest Description OpenRequest CloseRequest CloseReply
 //msgp:vartuple DiscardRequest ArenaRanges DiscardReply DropRequest ListRequest ListReply Listed SurveyRequest SurveyReply
-//msgp:vartuple FetchReply MergeRequest MergeReply VerifyRequest VerifyReply MendRequest MendReply SurveyPageRequest SurveyPageReply
+//msgp:vartuple FetchRequest FetchReply MergeRequest MergeReply VerifyRequest VerifyReply MendRequest MendReply SurveyPageRequest SurveyPageReply
 //msgp:vartuple Arenas DigestReply
 //msgp:tuple Range
 //msgp:replace Purpose with:int
@@ -55,7 +55,7 @@ var (
 	Digest = upkeep[Arenas, DigestReply](225, "Digest")
 
 	// Fetch returns whatever the server holds of some ranges, which are MaxReadBytes long at most in all.
-	Fetch = upkeep[ArenaRanges, FetchReply](230, "Fetch")
+	Fetch = upkeep[FetchRequest, FetchReply](230, "Fetch")
 	// Merge brings the server's copy of an arena up to what others hold and have discarded. If it
 	// fails with ErrCorrupt over bytes that no source could read, it has brought all the rest.
 	Merge = upkeep[MergeRequest, MergeReply](231, "Merge")
@@ -169,6 +169,8 @@ type Description struct {
 	OldestToken paddock.Token
 	// Damaged has some of the arenas in which the server has found a piece that fails its checksum.
 	Damaged []paddock.ArenaID
+	// GrainBytes is the least room that the disk gives back.
+	GrainBytes uint64
 }
 
 // An OpenRequest lets the credential named Holder append from Start on.
@@ -269,6 +271,14 @@ type Arenas struct{ IDs []paddock.ArenaID }
 
 // A DigestReply has a number for each of them, which is zero if no byte is held.
 type DigestReply struct{ Digests []uint64 }
+
+// A FetchRequest names ranges of an arena.
+type FetchRequest struct {
+	Arena  paddock.ArenaID
+	Ranges []Range
+	// Paced has the bytes count against the server's rate for rebuilds.
+	Paced bool
+}
 
 // A FetchReply has the bytes of Ranges, end to end, and their checksums.
 type FetchReply struct {

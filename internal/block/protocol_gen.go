@@ -341,8 +341,8 @@ func (z Credit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 25
-	o = append(o, 0xdc, 0x0, 0x19)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Boot)
 	o = msgp.AppendUint64(o, z.Disk)
@@ -391,6 +391,7 @@ func (z *Description) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.GrainBytes)
 	return
 }
 
@@ -620,6 +621,14 @@ func (z *Description) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.GrainBytes, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GrainBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -638,6 +647,7 @@ func (z *Description) Msgsize() (s int) {
 	for za0001 := range z.Damaged {
 		s += z.Damaged[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -1183,6 +1193,110 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchReply) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.Ranges) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Sums) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Unreadable) * (9 + msgp.Uint64Size + msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *FetchRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Arena.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Arena")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
+	for za0001 := range z.Ranges {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Ranges[za0001].From)
+		o = msgp.AppendUint64(o, z.Ranges[za0001].To)
+	}
+	o = msgp.AppendBool(o, z.Paced)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FetchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Arena.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arena")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ranges")
+			return
+		}
+		if zb0002 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ranges) >= int(zb0002) {
+			z.Ranges = (z.Ranges)[:zb0002]
+		} else {
+			z.Ranges = make([]Range, zb0002)
+		}
+		for za0001 := range z.Ranges {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges", za0001)
+				return
+			}
+			if zb0003 != 2 {
+				err = msgp.ArrayError{Wanted: 2, Got: zb0003}
+				return
+			}
+			z.Ranges[za0001].From, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges", za0001, "From")
+				return
+			}
+			z.Ranges[za0001].To, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranges", za0001, "To")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Paced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Paced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *FetchRequest) Msgsize() (s int) {
+	s = 1 + z.Arena.Msgsize() + msgp.ArrayHeaderSize + (len(z.Ranges) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 

@@ -60,7 +60,7 @@ type Config struct {
 	Disk    Disk
 	// CapacityBytes, unless it is zero, limits the file data that the server holds.
 	CapacityBytes uint64
-	// MergeBytesPerSecond limits what it copies from its peers. Zero means the default.
+	// MergeBytesPerSecond limits what it copies from its peers, and what they copy from it. Zero means the default.
 	MergeBytesPerSecond int
 	// VerifyBytesPerSecond limits what it reads to find rot. Zero means the default.
 	VerifyBytesPerSecond int
@@ -82,9 +82,10 @@ type server struct {
 	volume  *volume
 	witness *witness.Witness
 	peers   *wire.Pool
-	pace    *rate.Limiter // of merged bytes
 	log     *slog.Logger
 	metrics *metrics
+	// These pace the bytes that merges and compaction take from peers, and give to them.
+	receiving, sending *rate.Limiter
 	// These are as in Description.
 	path, mountPoint, mountRoot string
 	firstTally, file            uint64
@@ -98,14 +99,15 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer listener.Close()
+	mergeRate := rate.Limit(cmp.Or(config.MergeBytesPerSecond, DefaultMergeBytesPerSecond))
 	s := &server{
 		unsynced: semaphore.NewWeighted(maxUnsyncedBytes), reading: semaphore.NewWeighted(maxReadingBytes),
 		name: config.Name, boot: randomID(),
-		gate:    gate{doors: map[paddock.ArenaID]*door{}, openDoors: map[*door]bool{}},
-		damaged: damageList{arenas: map[paddock.ArenaID]bool{}},
-		peers:   wire.NewPool(config.Network),
-		pace:    rate.NewLimiter(rate.Limit(cmp.Or(config.MergeBytesPerSecond, DefaultMergeBytesPerSecond)), MaxReadBytes),
-		log:     cmp.Or(config.Log, slog.New(slog.DiscardHandler)), metrics: newMetrics(config.Metrics),
+		gate:      gate{doors: map[paddock.ArenaID]*door{}, openDoors: map[*door]bool{}},
+		damaged:   damageList{arenas: map[paddock.ArenaID]bool{}},
+		peers:     wire.NewPool(config.Network),
+		receiving: rate.NewLimiter(mergeRate, MaxReadBytes), sending: rate.NewLimiter(mergeRate, MaxReadBytes),
+		log: cmp.Or(config.Log, slog.New(slog.DiscardHandler)), metrics: newMetrics(config.Metrics),
 	}
 	defer s.peers.Close()
 	if err := s.openDisk(ctx, config); err != nil {
@@ -183,6 +185,8 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 	SurveyPage.Handle(w, s.surveyPage)
 	Fetch.Handle(w, s.fetch)
 	Merge.Handle(w, s.merge)
+	Pack.Handle(w, s.pack)
+	Resum.Handle(w, s.resum)
 	Verify.Handle(w, s.verify)
 	Mend.Handle(w, s.mend)
 	Digest.Handle(w, s.digest)

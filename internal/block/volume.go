@@ -284,6 +284,7 @@ func (v *volume) describe() *Description {
 		CreditBytes: min(v.credits.setAsideBytes, v.unfilledBytes(v.reserveBytes())),
 		Kept:        v.kept(),
 		PinnedBytes: v.pin.deadBytes,
+		GrainBytes:  v.grainBytes(),
 		Stalled:     v.isStalled(),
 	}
 }
@@ -307,11 +308,15 @@ func (v *volume) inspect(arena paddock.ArenaID, look func(*holding)) {
 	}
 }
 
-func (v *volume) listed(arena paddock.ArenaID) (listed Listed) {
-	grain := uint64(chunkBytes)
+func (v *volume) grainBytes() uint64 {
 	if v.disk.Sparse() {
-		grain = pageBytes
+		return pageBytes
 	}
+	return chunkBytes
+}
+
+func (v *volume) listed(arena paddock.ArenaID) (listed Listed) {
+	grain := v.grainBytes()
 	v.inspect(arena, func(h *holding) { listed = Listed{arena, h.held.end(), h.heldBytes, h.allocated(grain)} })
 	return listed
 }

@@ -50,7 +50,7 @@ func (n node) putExtent(tx kv.Tx, e *schema.Extent) {
 func (n node) insert(tx kv.Tx, start uint64, piece *schema.Piece, length uint32) {
 	p := n.id.Partition()
 	n.putExtent(tx, &schema.Extent{Start: start, Length: length, Piece: *piece})
-	schema.Put(tx, schema.OwnerKey(p, piece.Arena, piece.Offset), &schema.Owner{Inode: n.id, Start: start, Length: piece.Length, Live: length})
+	putOwner(tx, p, piece, &schema.Owner{Inode: n.id, Start: start, Length: piece.Length, Live: length})
 	tx.Add(schema.OwnedBytes.Key(p), int64(piece.Length))
 	schema.CountMapped(tx, p, piece, int64(length))
 	n.Allocated += uint64(length)
@@ -105,7 +105,7 @@ func (n node) release(tx kv.Tx, e *schema.Extent, length uint32) {
 		owner.Live, certain = n.used(tx, owner.Start, piece)
 	}
 	if owner.Live > 0 {
-		schema.Put(tx, key, owner)
+		putOwner(tx, n.id.Partition(), piece, owner)
 		return
 	}
 	n.bury(tx, piece, certain)

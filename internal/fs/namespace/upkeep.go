@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"errors"
+	"fmt"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -56,6 +58,12 @@ func (n node) erase(tx kv.Tx) {
 	tx.Add(schema.InodeCount.Key(n.id.Partition()), -1)
 }
 
+// ErrUnlike says that Relocate was given no true copy, and has changed nothing.
+var ErrUnlike = fmt.Errorf("the copy does not match the piece: %w", syscall.EINVAL)
+
+// ErrThinned says that Relocate has only listed the piece, since it must be split first.
+var ErrThinned = errors.New("the piece is to be split")
+
 // Relocate makes the extents of the piece at offset in arena refer to a copy of
 // it, which the epoch has stored, and marks the original dead. The file does not
 // change. It fails with ENOENT if p no longer uses the piece.
@@ -77,9 +85,17 @@ func Relocate(tx kv.Tx, p paddock.Partition, arena paddock.ArenaID, offset uint6
 	} else if err != nil {
 		return err
 	}
+	if ThinnedAt(tx, p, arena, offset) != nil {
+		// A split of the copy would discard its note, which a salvage may need. An older format has not listed the piece.
+		tx.Put(schema.ThinnedKey(p, arena, offset), kv.CounterValue(1))
+		return ErrThinned
+	}
 	original := file.pieceAt(tx, owner, arena, offset)
-	if original == nil || !isCopyOf(original, &moved.Piece) || file.repoint(tx, owner, original, &moved.Piece) != owner.Live {
-		return syscall.EINVAL // not a true copy, or the reverse map is wrong
+	if original != nil && !isCopyOf(original, &moved.Piece) {
+		return ErrUnlike
+	}
+	if original == nil || file.repoint(tx, owner, original, &moved.Piece) != owner.Live {
+		return syscall.EINVAL // the reverse map is wrong
 	}
 	file.bury(tx, original, true)
 	owner.Origins = owner.Origins.With(original)

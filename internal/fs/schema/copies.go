@@ -10,7 +10,7 @@ import (
 
 // The counters of the control partition that say how far the healer has got through all arenas.
 const (
-	// IndexedBelow is the first arena that an older format may have left out of Placements and Unhealed. It ends as AllIndexed.
+	// IndexedBelow is the first arena that an older format may have left out of Placements, CopySets and Unhealed. It ends as AllIndexed.
 	IndexedBelow Counter = "indexed below"
 	// AuditedBelow is the arena at which the healer's slow round of the records goes on.
 	AuditedBelow Counter = "audited below"
@@ -64,15 +64,15 @@ func (a *Arena) IsWhole() bool {
 
 // PutArena stores an arena's record, and brings the indexes up to date. Only the healer takes an arena out of Unhealed.
 func PutArena(tx kv.Tx, id paddock.ArenaID, record *Arena) {
-	had, has := serversOf(tx, id), record.Servers()
-	for _, server := range had {
-		if !slices.Contains(has, server) {
-			tx.Delete(PlacementKey(server, id))
+	had, has := placesOf(id, Decoded[Arena](tx.Get(ArenaKey(id)))), placesOf(id, record)
+	for _, k := range had {
+		if !slices.Contains(has, k) {
+			tx.Delete(k)
 		}
 	}
-	for _, server := range has {
-		if !slices.Contains(had, server) {
-			tx.Put(PlacementKey(server, id), kv.CounterValue(1))
+	for _, k := range has {
+		if !slices.Contains(had, k) {
+			tx.Put(k, kv.CounterValue(1))
 		}
 	}
 	if !record.IsWhole() {
@@ -83,8 +83,8 @@ func PutArena(tx kv.Tx, id paddock.ArenaID, record *Arena) {
 
 // DeleteArena removes an arena's record, and its rows in the indexes.
 func DeleteArena(tx kv.Tx, id paddock.ArenaID) {
-	for _, server := range serversOf(tx, id) {
-		tx.Delete(PlacementKey(server, id))
+	for _, k := range placesOf(id, Decoded[Arena](tx.Get(ArenaKey(id)))) {
+		tx.Delete(k)
 	}
 	tx.Delete(UnhealedKey(id))
 	tx.Delete(ArenaKey(id))
@@ -99,20 +99,21 @@ func IndexArena(tx kv.Tx, id paddock.ArenaID, record *Arena) {
 
 // IndexKeys names those rows.
 func IndexKeys(id paddock.ArenaID, record *Arena) (keys []kv.Key) {
-	for _, c := range record.Copies {
-		keys = append(keys, PlacementKey(c.Server, id))
-	}
-	if !record.IsWhole() {
+	if keys = placesOf(id, record); !record.IsWhole() {
 		keys = append(keys, UnhealedKey(id))
 	}
 	return keys
 }
 
-func serversOf(tx kv.Tx, id paddock.ArenaID) []string {
-	if record := Decoded[Arena](tx.Get(ArenaKey(id))); record != nil {
-		return record.Servers()
+// placesOf names the rows that say where the arena is. The record may be nil.
+func placesOf(id paddock.ArenaID, record *Arena) (keys []kv.Key) {
+	if record == nil {
+		return nil
 	}
-	return nil
+	for _, c := range record.Copies {
+		keys = append(keys, PlacementKey(c.Server, id))
+	}
+	return append(keys, CopySetKey(id, record))
 }
 
 // NoteUnhealed brings an arena to the healer's notice.

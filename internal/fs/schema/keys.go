@@ -20,6 +20,7 @@
 //	o epoch inode      counter   present while the epoch is writing the file
 //	p arena offset     Owner     the reverse map: which inode a piece belongs to
 //	X arena            counter   the digest of the extents that the partition has in the arena
+//	F arena offset     counter   present while that piece may be worth splitting
 //	d arena offset     Dead      a piece that nothing refers to, waiting to be discarded
 //	s epoch            Standing  the epoch's fence and seal, as installed here
 //	r epoch slot       Receipt   the answer to the slot's latest call
@@ -35,6 +36,7 @@
 //	M name             MountName the last fence that an administrator gave a name
 //	A arena            Arena     where its copies are, and who may append
 //	P name arena       counter   present while the arena has a Copy on that block server
+//	G names arena      counter   present while the arena's whole copies are on exactly those block servers
 //	U arena            counter   present while the arena may need healing
 //	T epoch token      Tenure    a stretch of an arena that was lent to an epoch
 //	S arena            counter   present while the arena waits to be handed on
@@ -77,6 +79,7 @@ const (
 	OpenIntents     Table = 'o'
 	Owners          Table = 'p'
 	Digests         Table = 'X'
+	Thinned         Table = 'F'
 	DeadPieces      Table = 'd'
 	Standings       Table = 's'
 	Receipts        Table = 'r'
@@ -89,6 +92,7 @@ const (
 	MountNames   Table = 'M'
 	Arenas       Table = 'A'
 	Placements   Table = 'P'
+	CopySets     Table = 'G'
 	Unhealed     Table = 'U'
 	Tenures      Table = 'T'
 	Spares       Table = 'S'
@@ -207,6 +211,11 @@ func OwnerKey(p paddock.Partition, arena paddock.ArenaID, offset uint64) kv.Key 
 // OwnersIn returns p's share of the arena's reverse map.
 func OwnersIn(p paddock.Partition, arena paddock.ArenaID) kv.Range {
 	return kv.Prefix(Owners.key(p, "", uint64(arena)))
+}
+
+// ThinnedKey names the mark on a piece of which a part is no longer used.
+func ThinnedKey(p paddock.Partition, arena paddock.ArenaID, offset uint64) kv.Key {
+	return Thinned.key(p, "", uint64(arena), offset)
 }
 
 // DeadKey names a Dead.

@@ -80,6 +80,14 @@ func (o Origins) With(original *Piece) Origins {
 	return o[max(0, len(o)-(maxOrigins-1)*originBytes):] + Origins(original.appendPlace(nil))
 }
 
+// OfPart returns the origins of a part of the piece that files use. No note is in it, so it was the same part of each.
+func (o Origins) OfPart(skipped, length uint32) (part Origins) {
+	for _, origin := range o.Pieces() {
+		part = part.With(&Piece{Arena: origin.Arena, Offset: origin.Offset + uint64(skipped), Length: length})
+	}
+	return part
+}
+
 // Before returns the origins that a piece had when it was the given one, or none if it never was.
 func (o Origins) Before(earlier *Piece) Origins {
 	return o[:max(0, o.index(earlier))*originBytes]

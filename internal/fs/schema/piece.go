@@ -61,6 +61,12 @@ func (p *Piece) Covering(start, end uint64) (part Piece, ok bool) {
 	}, true
 }
 
+// IsWorthSplitting reports whether the piece wastes a page, and more than a sixteenth of what is in use.
+func (o *Owner) IsWorthSplitting() bool {
+	const wasteShare = 16
+	return !o.Lost && o.Live < o.Length && o.Length-o.Live >= max(pageBytes, o.Live/wasteShare)
+}
+
 // SignedDead returns the record to store under k for a piece that is known to be unused.
 func SignedDead(k kv.Key, length uint32) *Dead {
 	return &Dead{Length: length, Signature: 1<<31 | crc32.Checksum(binary.BigEndian.AppendUint32([]byte(k), length), castagnoli)}

@@ -13,6 +13,9 @@ const blockDiskBytes = 10 << 30
 
 // A BlockServer is a block server and its disk.
 type BlockServer struct {
+	// MergeBytesPerSecond is as in block.Config, from the next start.
+	MergeBytesPerSecond int
+
 	*Node
 	disk *memdisk.Disk
 	// unmounted says that the next start finds only its disk's mount point.
@@ -31,7 +34,7 @@ func (b *BlockServer) prepare(l *life) func() error {
 	c := b.cluster
 	b.disk.SetSyncTime(c.Shape.SyncTime)
 	config := block.Config{Name: b.Name, Addr: b.Name, Filesystem: filesystem, Meta: Names(c.Metas),
-		Network: l.network, Disk: file{b.disk, b.unmounted, b.contained}, Log: l.log, Prepare: c.tap(b.Name)}
+		Network: l.network, Disk: file{b.disk, b.unmounted, b.contained}, Log: l.log, Prepare: c.tap(b.Name), MergeBytesPerSecond: b.MergeBytesPerSecond}
 	if c.Shape.DeviceBytes > 0 {
 		config.Disk = device{b.disk, c.Shape.DeviceBytes}
 	}

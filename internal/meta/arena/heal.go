@@ -173,30 +173,46 @@ func (p *pass) run() error {
 
 // work takes the steps of one stage. It goes on past a failure, and returns the first.
 func (p *pass) work(s stage) error {
-	var workers errgroup.Group
-	workers.SetLimit(workPerServer * max(1, p.serversAtWork(s)))
 	// Once something does not answer, the stages that only read are given up, or each arena in turn would wait for that.
 	var silence atomic.Pointer[error]
 	deadline := time.Now().Add(max(rereadTime, planRest*p.took))
-	for _, t := range p.tasks[s] {
-		if p.ctx.Err() != nil {
-			break
+	take := func(t task) error {
+		if err := silence.Load(); err != nil {
+			return p.handOn(t, healed, *err)
 		}
-		workers.Go(func() error {
-			if err := silence.Load(); err != nil {
-				return p.handOn(t, healed, *err)
+		if s == rereading && time.Now().After(deadline) && p.silentPartition.Load() == nil {
+			return p.handOn(t, healed, errPutOff)
+		}
+		next, err := p.advance(t.arena, s)
+		if (s == offering || s == proving) && errors.Is(err, paddock.ErrUnavailable) {
+			silence.Store(&err)
+		}
+		return p.handOn(t, next, err)
+	}
+	var queues errgroup.Group
+	for source, tasks := range bySource(p.tasks[s]) {
+		queues.Go(func() error {
+			var workers errgroup.Group
+			if workers.SetLimit(workPerServer); source == noServer {
+				workers.SetLimit(workPerServer * max(1, p.serversAtWork(s)))
 			}
-			if s == rereading && time.Now().After(deadline) && p.silentPartition.Load() == nil {
-				return p.handOn(t, healed, errPutOff)
+			for i := 0; i < len(tasks) && p.ctx.Err() == nil; i++ {
+				workers.Go(func() error { return take(tasks[i]) })
 			}
-			next, err := p.advance(t.arena, s)
-			if (s == offering || s == proving) && errors.Is(err, paddock.ErrUnavailable) {
-				silence.Store(&err)
-			}
-			return p.handOn(t, next, err)
+			return workers.Wait()
 		})
 	}
-	return errors.Join(workers.Wait(), p.ctx.Err())
+	return errors.Join(queues.Wait(), p.ctx.Err())
+}
+
+// bySource gives each server that copies are read from a queue of its own. It keeps to its rate, so
+// more moves at once would only leave more arenas half moved, and hold up those of other servers. The arenas with fewest copies come first.
+func bySource(tasks []task) map[string][]task {
+	queues := map[string][]task{}
+	for _, t := range slices.SortedStableFunc(slices.Values(tasks), func(a, b task) int { return a.upCopies - b.upCopies }) {
+		queues[t.source] = append(queues[t.source], t)
+	}
+	return queues
 }
 
 // serversAtWork returns how many share the work of a stage.
@@ -253,6 +269,7 @@ func (p *pass) handOn(t task, next stage, outcome error) error {
 	defer p.mu.Unlock()
 	switch t.failure = errors.Join(t.failure, outcome); {
 	case next != healed:
+		t.source = noServer
 		p.tasks[next] = append(p.tasks[next], t)
 	case t.failure == nil:
 		p.healer.healed++

@@ -73,6 +73,10 @@ func (p *pass) eachBatchOn(server string, visit func([]stored) error) error {
 	if err != nil {
 		return err
 	}
+	return p.eachBatch(ids, visit)
+}
+
+func (p *pass) eachBatch(ids []paddock.ArenaID, visit func([]stored) error) error {
 	for batch := range slices.Chunk(ids, batchArenas) {
 		arenas, err := p.readBatch(p.ctx, batch)
 		if err == nil {

@@ -94,6 +94,7 @@ func New(config Config) *Manager {
 	handle(m, api.ReportDamage, (*term).mend)
 	handle(m, block.Register, (*term).register)
 	handle(m, GetStatus, (*term).status)
+	handle(m, GetMargin, (*term).margin)
 	handle(m, SetState, (*term).setState)
 	getReach.Handle(m.Server, m.reach)
 	config.Store.WhileLeading(func(ctx context.Context, p paddock.Partition) {

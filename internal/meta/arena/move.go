@@ -56,6 +56,7 @@ func (p *pass) beginMove(id paddock.ArenaID, record *schema.Arena, leaving strin
 		return m.takes(block.ForCopies) && !(isOldSure && othersStandIn && m.standsIn()) &&
 			!record.Lists(m.name) && !slices.Contains(domains, m.record.Domain) && test(m)
 	})
+	chosen = p.partnersFirst(without(record.Listed(), leaving), chosen, nil)
 	if othersStandIn {
 		chosen = chosen[max(0, slices.IndexFunc(chosen, func(m *member) bool { return !m.standsIn() })):]
 	}
@@ -140,6 +141,23 @@ func (p *pass) sources(copies []string, leaving string) (addrs []string, err err
 		return nil, err
 	}
 	return addrs, nil
+}
+
+// sourceOf returns the server that comes first among the sources of a step, if that is a move.
+func sourceOf(record *schema.Arena, next step, servers roll) string {
+	if next.stage != moving {
+		return noServer
+	}
+	leaving := next.servers[0]
+	if next.action == finishMove {
+		leaving = record.CopyOn(leaving).Replaces
+	}
+	for _, name := range append([]string{leaving}, filled(record)...) {
+		if servers(name).up {
+			return name
+		}
+	}
+	return noServer
 }
 
 // relist changes the arena's copies, if they are still those of the given version. It returns nil if the arena is gone.

@@ -30,7 +30,7 @@ func firstApart(count int, candidates []*member) (chosen []*member) {
 //
 // The best has the least load for its room. Room counts by its square root, so that
 // an empty server fills sooner than the rest without becoming the farm's hot spot.
-// A little chance keeps the same servers from always sharing their arenas, which
+// A little chance keeps the same partners from always sharing their arenas, which
 // would leave the whole rebuild of each to one partner. The caller holds the lock.
 func (t *term) rank(avoid []string, test func(member) bool) (ranked []*member) {
 	type candidate struct {
@@ -105,9 +105,9 @@ func (t *term) siteAmong(avoid []string, fit func(member) bool) (paddock.ArenaID
 	if spare, holders := t.takeSpare(avoid, fit, isSure); spare != 0 {
 		return spare, holders
 	}
-	servers := firstApart(t.Copies, ranked)
+	servers := t.setAround(ranked[0], ranked, avoid)
 	if !slices.ContainsFunc(servers, isSure) {
-		servers = firstApart(t.Copies, slices.Insert(ranked, 0, ranked[sure]))
+		servers = t.setAround(ranked[sure], ranked, avoid)
 	}
 	// A server may be avoided for good. If it is needed all the same, each tenure must not make a new arena.
 	for _, m := range servers {

@@ -18,6 +18,10 @@ const maxCounted = 1 << 17
 type task struct {
 	arena  paddock.ArenaID
 	atRisk bool
+	// upCopies counts its listed servers that are up.
+	upCopies int
+	// source is the server that a move will read, or noServer for any other step.
+	source string
 	// failure is that of its steps in earlier stages.
 	failure error
 }
@@ -44,7 +48,7 @@ type plan struct {
 	took    time.Duration
 }
 
-// makePlan finds the arenas that need work: those in schema.Unhealed, and those on departing servers.
+// makePlan finds the arenas that need work: those in schema.Unhealed, those on departing servers, and some that have too few copies.
 func (p *pass) makePlan() error {
 	began := time.Now()
 	p.plan = plan{seen: map[paddock.ArenaID]bool{}, placed: map[string]bool{}, doubted: map[string]bool{}, unproved: map[string]bool{}, lagging: map[string]int{}}
@@ -70,6 +74,9 @@ func (p *pass) makePlan() error {
 		if err := p.eachBatchOn(m.name, func(arenas []stored) error { return p.planAll(arenas, servers) }); err != nil {
 			return err
 		}
+	}
+	if err := p.planShort(servers); err != nil {
+		return err
 	}
 	arenas, err := p.audit()
 	if err == nil {
@@ -145,6 +152,7 @@ func (p *pass) planArena(a stored, servers roll) {
 		return
 	}
 	short, hasGoodCopy, atRisk := isShort(a.record, p.Copies), false, isUnhealed(a.record, servers, p.Copies)
+	upCopies := 0
 	for _, c := range a.record.Copies {
 		m := servers(c.Server)
 		p.placed[m.name] = true
@@ -160,12 +168,15 @@ func (p *pass) planArena(a stored, servers roll) {
 		case schema.Unproved:
 			p.unproved[m.name] = true
 		}
+		if m.up {
+			upCopies++
+		}
 		hasGoodCopy = hasGoodCopy || m.up && !m.standsIn() || m.whole() && c.State == schema.Whole
 		atRisk = atRisk || !m.whole()
 	}
 	p.seen[a.id], p.missing = atRisk, p.missing || !hasGoodCopy
 	if next := nextStep(a.record, servers, p.Copies, moving); next.stage != healed {
-		p.tasks[next.stage] = append(p.tasks[next.stage], task{arena: a.id, atRisk: atRisk})
+		p.tasks[next.stage] = append(p.tasks[next.stage], task{arena: a.id, atRisk: atRisk, upCopies: upCopies, source: sourceOf(a.record, next, servers)})
 		p.planned++
 	}
 }

@@ -10,13 +10,15 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple Status ServerStatus SetStateRequest Reach
+//msgp:vartuple Status ServerStatus SetStateRequest Reach Margin
 //msgp:replace schema.ServerState with:uint8
 
 // The operator's calls. They go to the leader of the control partition, and are safe to repeat.
 var (
 	// GetStatus asks every block server how it is, and waits a second at most for each.
 	GetStatus = wire.Method[wire.Empty, Status]{ID: 520, Name: "arena.GetStatus", Roles: paddock.RoleAdmin | paddock.RoleServer}
+	// GetMargin asks them too, and says how many more of them can fail.
+	GetMargin = wire.Method[wire.Empty, Margin]{ID: 528, Name: "arena.GetMargin", Roles: paddock.RoleAdmin | paddock.RoleServer}
 	// SetState starts or stops the draining or removal of a block server. It fails with
 	// ENOENT for an unknown one, and with EINVAL if too few would be left for the copies.
 	SetState = wire.Method[SetStateRequest, wire.Empty]{ID: 521, Name: "arena.SetState", Roles: paddock.RoleAdmin}
@@ -54,6 +56,16 @@ type Status struct {
 	NearlyFull bool `json:"-"`
 	// KeptBytes of the capacity are kept for files that have reserved them.
 	KeptBytes uint64 `json:"kept_bytes,omitempty"`
+}
+
+// A Margin is empty while the places of the arenas are not known, as after an upgrade or a salvage.
+type Margin struct {
+	// Failures is how many more failure domains can be lost, whichever they are, with a sound copy of every arena left.
+	Failures int
+	// SafeToStop has the servers that are up, and have the last sound copy of nothing.
+	SafeToStop []string
+	// Sets counts the sets of servers that have an arena's whole copies.
+	Sets int
 }
 
 // A ServerStatus describes one block server.

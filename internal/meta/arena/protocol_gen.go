@@ -13,6 +13,92 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Margin) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.Failures)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SafeToStop)))
+	for za0001 := range z.SafeToStop {
+		o = msgp.AppendString(o, z.SafeToStop[za0001])
+	}
+	o = msgp.AppendInt(o, z.Sets)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Margin) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Failures, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failures")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SafeToStop")
+			return
+		}
+		if zb0002 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.SafeToStop) >= int(zb0002) {
+			z.SafeToStop = (z.SafeToStop)[:zb0002]
+		} else {
+			z.SafeToStop = make([]string, zb0002)
+		}
+		for za0001 := range z.SafeToStop {
+			z.SafeToStop[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SafeToStop", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sets, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sets")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Margin) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.SafeToStop {
+		s += msgp.StringPrefixSize + len(z.SafeToStop[za0001])
+	}
+	s += msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Reach) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1

@@ -234,11 +234,11 @@ func (q *inquiry) indexed(id paddock.ArenaID, record *schema.Arena) {
 	}
 }
 
-// indexRow is the rule that a server's index has only arenas with a copy there. A damaged record is for another rule.
+// indexRow is the rule that an index of copies has only the rows that the records call for. A damaged record is for another rule.
 func (q *inquiry) indexRow(k kv.Key) {
-	server, id := schema.PlacementOf(k)
+	servers, id := schema.CopySetOf(k)
 	value := q.tx.Get(schema.ArenaKey(id))
-	if record := schema.Decoded[schema.Arena](value); value == nil || record != nil && (record.CopyOn(server) == nil || schema.PlacementKey(server, id) != k) {
-		q.find(WrongIndex, func() { q.tx.Delete(k) }, "the index of %q has arena %d, which has no copy there", server, id)
+	if record := schema.Decoded[schema.Arena](value); value == nil || record != nil && !slices.Contains(schema.IndexKeys(id, record), k) {
+		q.find(WrongIndex, func() { q.tx.Delete(k) }, "the index of %q has arena %d, whose record does not agree", servers, id)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/meta/reclaim"
 	"github.com/paddockfs/paddock/internal/net/route"
 )
 
@@ -29,6 +30,8 @@ type sighting struct {
 	deleted bool
 	// offline says that fsck is running.
 	offline bool
+	// inUse is as in Finding.
+	inUse []block.Range
 }
 
 func (e *examiner) sight(ctx context.Context, k kv.Key) (s *sighting, err error) {
@@ -38,7 +41,10 @@ func (e *examiner) sight(ctx context.Context, k kv.Key) (s *sighting, err error)
 		if h, ok := q.holdingUnder(k); ok {
 			record := q.inode(h.owner.Inode)
 			s = &sighting{h, arena.ReadLayout(tx, h.piece.Arena), q.path(h.owner.Inode), arena.WentBack(tx, k.Partition()), q.isHidden(k, &h.owner),
-				record != nil && len(record.Links) == 0 && record.InTrash(), schema.Checker.Read(tx, paddock.Control) != 0}
+				record != nil && len(record.Links) == 0 && record.InTrash(), schema.Checker.Read(tx, paddock.Control) != 0, nil}
+			if s.salvaged && h.owner.IsWorthSplitting() {
+				s.inUse = reclaim.PartsOf(q.extentsOf(k, &h.owner))
+			}
 		}
 		return nil
 	})
@@ -63,7 +69,7 @@ func (s *sighting) finding(kind Kind, format string, args ...any) Finding {
 }
 
 // judgeCopies is the rule that every copy of the piece whose Owner is under k matches
-// its checksums. A piece that dies is never used again, so one that is in use both
+// its checksums. A piece that dies or is split is never used again, so one that is in use both
 // before and after the block servers answer was in use while they did.
 func (x *examination) judgeCopies(ctx context.Context, k kv.Key) error {
 	before, err := x.sight(ctx, k)
@@ -77,7 +83,7 @@ func (x *examination) judgeCopies(ctx context.Context, k kv.Key) error {
 	}
 	inParts := len(v.sound) == 0 && len(v.unsound) > 1 && len(v.lacking) == 0 && x.isSoundInParts(ctx, before)
 	s, err := x.sight(ctx, k)
-	if s == nil || s.hidden || err != nil || !slices.Equal(before.FullCopies(id), s.FullCopies(id)) {
+	if s == nil || s.hidden || err != nil || !s.piece.Equal(before.piece) || !slices.Equal(before.FullCopies(id), s.FullCopies(id)) {
 		return err
 	}
 	switch lost := !inParts && len(v.unsound) == len(s.FullCopies(id)); {
@@ -85,7 +91,7 @@ func (x *examination) judgeCopies(ctx context.Context, k kv.Key) error {
 		x.report(s.finding(KnownLoss, "are on no block server"))
 	case lost:
 		f := s.finding(LostData, "are sound on no block server")
-		f.Loss, f.Origins = true, s.owner.Origins
+		f.Loss, f.Origins, f.InUse = true, s.owner.Origins, s.inUse
 		x.report(f)
 	case (len(v.sound) > 0 || inParts) && len(v.unsound) > 0 && s.Arenas[id] != nil:
 		slices.Sort(v.unsound)

@@ -243,7 +243,7 @@ func (q *inquiry) piece(finding *Finding) {
 	if !ok || !h.piece.Equal(&finding.Piece) {
 		return
 	}
-	q.faults = append(q.faults, &fault{Finding: *finding, risky: len(finding.Rivals) > 0, mend: func() {
+	q.faults = append(q.faults, &fault{Finding: *finding, risky: len(finding.Rivals) > 0 || q.salvage.IsUnchecked, mend: func() {
 		if finding.Kind == LostData {
 			giveUp(q.tx, k, &h.owner)
 			return

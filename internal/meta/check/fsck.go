@@ -263,6 +263,9 @@ func (c *checker) repairOne(ctx context.Context, f Finding) (_ *mendReply, lost 
 		if reply, err := c.restoreMoved(ctx, f); reply != nil || err != nil {
 			return reply, false, err
 		}
+		if reply, err := c.restoreParts(ctx, f); reply != nil || err != nil {
+			return reply, false, err
+		}
 	}
 	request := &mendRequest{Finding: f, Checker: c.lease.Epoch()}
 	if f.Kind != MissingExtent && f.Kind != DoubleOwned && (f.Kind != StrayOwner || f.Piece.Length == 0) {

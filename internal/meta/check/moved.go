@@ -24,6 +24,9 @@ func (c *checker) searchForMoves(ctx context.Context, findings []Finding) error 
 		lost[i] = findings[i].Piece
 	}
 	c.moves = reclaim.NewSearch(lost)
+	for _, f := range findings {
+		c.moves.WantParts(f.Piece.Arena, f.InUse)
+	}
 	if !slices.ContainsFunc(c.plans, func(plan planReply) bool { return plan.Salvaged }) {
 		return nil
 	}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
@@ -106,6 +107,8 @@ type Finding struct {
 	Origins schema.Origins `json:"-"`
 	// Rivals have as good a claim to the Piece, so a repair lists them all.
 	Rivals []paddock.Inode `json:"-"`
+	// InUse has the parts that the file uses of a lost Piece, if a salvage may have forgotten its split.
+	InUse []block.Range `json:"-"`
 }
 
 // A Salvage is a readable piece with the bytes of a finding's Piece. It is zero if they could not be read.
@@ -113,6 +116,8 @@ type Salvage struct {
 	Piece schema.Piece
 	// Token is what it was written under, if it is a fresh copy.
 	Token paddock.Token
+	// IsUnchecked says that the first writer's checksums do not vouch for all of it.
+	IsUnchecked bool
 }
 
 // A part is one of the scans that make up a pass.

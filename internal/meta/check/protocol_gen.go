@@ -4,6 +4,7 @@ package check
 
 import (
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -15,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendString(o, z.Detail)
 	o, err = z.Inode.MarshalMsg(o)
@@ -54,6 +55,14 @@ func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Rivals[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Rivals", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.InUse)))
+	for za0004 := range z.InUse {
+		o, err = z.InUse[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "InUse", za0004)
 			return
 		}
 	}
@@ -250,6 +259,31 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InUse")
+			return
+		}
+		if zb0008 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.InUse) >= int(zb0008) {
+			z.InUse = (z.InUse)[:zb0008]
+		} else {
+			z.InUse = make([]block.Range, zb0008)
+		}
+		for za0004 := range z.InUse {
+			bts, err = z.InUse[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "InUse", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -275,6 +309,10 @@ func (z *Finding) Msgsize() (s int) {
 	s += z.Origins.Msgsize() + msgp.ArrayHeaderSize
 	for za0003 := range z.Rivals {
 		s += z.Rivals[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.InUse {
+		s += z.InUse[za0004].Msgsize()
 	}
 	return
 }
@@ -310,8 +348,8 @@ func (z Kind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Salvage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Piece.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Piece")
@@ -322,6 +360,7 @@ func (z *Salvage) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Token")
 		return
 	}
+	o = msgp.AppendBool(o, z.IsUnchecked)
 	return
 }
 
@@ -350,6 +389,14 @@ func (z *Salvage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsUnchecked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsUnchecked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -364,7 +411,7 @@ func (z *Salvage) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Salvage) Msgsize() (s int) {
-	s = 1 + z.Piece.Msgsize() + z.Token.Msgsize()
+	s = 1 + z.Piece.Msgsize() + z.Token.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -789,8 +836,8 @@ func (z *mendRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Finding")
 		return
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Salvage.Piece.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Salvage", "Piece")
@@ -801,6 +848,7 @@ func (z *mendRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Salvage", "Token")
 		return
 	}
+	o = msgp.AppendBool(o, z.Salvage.IsUnchecked)
 	o, err = z.Checker.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Checker")
@@ -849,6 +897,14 @@ func (z *mendRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if zb0002--; zb0002 == 0 {
 				break
 			}
+			z.Salvage.IsUnchecked, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Salvage", "IsUnchecked")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
 			for ; zb0002 > 0; zb0002-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
@@ -882,7 +938,7 @@ func (z *mendRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *mendRequest) Msgsize() (s int) {
-	s = 1 + z.Finding.Msgsize() + 1 + z.Salvage.Piece.Msgsize() + z.Salvage.Token.Msgsize() + z.Checker.Msgsize()
+	s = 1 + z.Finding.Msgsize() + 1 + z.Salvage.Piece.Msgsize() + z.Salvage.Token.Msgsize() + msgp.BoolSize + z.Checker.Msgsize()
 	return
 }
 

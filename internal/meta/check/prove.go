@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
@@ -22,7 +23,7 @@ const batchesAtOnce = 4
 func (r *Rescuer) Prove(ctx context.Context, proof arena.Proof) error {
 	// A proof that fails is tried again every few seconds until an operator acts, so it begins where it failed.
 	if k, failed := r.unsound.Get(proof.Arena); failed && proof.Retry {
-		if _, err := r.provePieces(ctx, proof, []kv.Key{k}); err != nil {
+		if _, err := r.provePieces(ctx, proof, kv.Range{From: k, To: k + "\x00"}); err != nil {
 			return err
 		}
 	}
@@ -105,7 +106,7 @@ func (r *Rescuer) writtenUnderTenure(ctx context.Context, proof arena.Proof) (wr
 }
 
 // provePieces mends the pieces under the keys, and returns their ranges. It does so with ErrUnmendable too.
-func (r *Rescuer) provePieces(ctx context.Context, proof arena.Proof, owners []kv.Key) (ranges []block.Range, unsound error) {
+func (r *Rescuer) provePieces(ctx context.Context, proof arena.Proof, owners kv.Range) (ranges []block.Range, unsound error) {
 	ctx, cancel := context.WithTimeout(ctx, blockPatience)
 	defer cancel()
 	holdings, err := r.holdingsUnder(ctx, owners)
@@ -123,7 +124,7 @@ func (r *Rescuer) provePieces(ctx context.Context, proof arena.Proof, owners []k
 		k := ownerKey(h.owner.Inode, h.piece)
 		own := slices.DeleteFunc(slices.Clone(flaws), func(f flaw) bool { return f.owner != k })
 		if len(own) > 0 {
-			err = r.judgeFlaws(ctx, proof, own)
+			err = r.judgeFlaws(ctx, proof, h.piece, own)
 		} else if h.owner.Lost {
 			err = r.noteLost(ctx, k, false)
 		} else {
@@ -142,9 +143,14 @@ func (r *Rescuer) provePieces(ctx context.Context, proof arena.Proof, owners []k
 }
 
 // judgeFlaws fails over the flaws of one piece, unless it has died meanwhile or is already given up for lost.
-func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, flaws []flaw) error {
-	s, err := r.sight(ctx, flaws[0].owner)
-	if s == nil || err != nil {
+func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, piece *schema.Piece, flaws []flaw) error {
+	k := flaws[0].owner
+	s, err := r.sight(ctx, k)
+	if err != nil {
+		return err
+	}
+	if s == nil || !s.piece.Equal(piece) { // parts of it may live on
+		_, err := r.provePieces(ctx, proof, kv.Range{From: k, To: schema.OwnerKey(k.Partition(), piece.Arena, piece.End())})
 		return err
 	}
 	dead := len(slices.DeleteFunc(slices.Clone(flaws), func(f flaw) bool { return !f.dead }))

@@ -39,6 +39,7 @@ var forms = [256]form{
 	schema.Runners:         {2, false, kv.IsCounter},
 	schema.Owners:          {2, false, nil},
 	schema.Digests:         {1, false, kv.IsCounter},
+	schema.Thinned:         {2, false, kv.IsCounter},
 	schema.DeadPieces:      {2, false, decodes[schema.Dead]},
 	schema.Standings:       {1, false, decodes[schema.Standing]},
 	schema.Receipts:        {2, false, decodes[schema.Receipt]},
@@ -47,6 +48,7 @@ var forms = [256]form{
 	schema.LatestEpochs:    {0, true, kv.IsCounter},
 	schema.Arenas:          {1, false, decodes[schema.Arena]},
 	schema.Placements:      {0, true, kv.IsCounter},
+	schema.CopySets:        {0, true, kv.IsCounter},
 	schema.Unhealed:        {1, false, kv.IsCounter},
 	schema.Tenures:         {2, false, decodes[schema.Tenure]},
 	schema.Spares:          {1, false, kv.IsCounter},
@@ -61,8 +63,8 @@ var forms = [256]form{
 var (
 	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.UnkeptDeletes, schema.Subdirectories,
 		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes, schema.TrashEntries, schema.IncompleteFiles}
-	ledgerTables = []schema.Table{schema.Digests, schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Runners, schema.OpenIntents, schema.TrashPolicies, schema.Counters,
-		schema.Epochs, schema.LatestEpochs, schema.MountNames, schema.Arenas, schema.Placements, schema.Unhealed, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
+	ledgerTables = []schema.Table{schema.Digests, schema.Thinned, schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Runners, schema.OpenIntents, schema.TrashPolicies, schema.Counters,
+		schema.Epochs, schema.LatestEpochs, schema.MountNames, schema.Arenas, schema.Placements, schema.CopySets, schema.Unhealed, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
 )
 
 func inodeOf(k kv.Key) paddock.Inode { return schema.Number[paddock.Inode](k, 0) }
@@ -113,7 +115,7 @@ func (q *inquiry) record(k kv.Key, value []byte) {
 		q.intent(k)
 	case table == schema.Arenas:
 		q.indexed(arenaOf(k), schema.Decoded[schema.Arena](value))
-	case table == schema.Placements:
+	case table == schema.Placements, table == schema.CopySets:
 		q.indexRow(k)
 	case table == schema.DeadPieces:
 		if q.tx.Get(schema.OwnerKey(k.Partition(), arenaOf(k), schema.Number[uint64](k, 1))) != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -60,7 +61,7 @@ func (r *Rescuer) compareUnpublished(ctx context.Context, id paddock.ArenaID, un
 }
 
 func (r *Rescuer) compare(ctx context.Context, id paddock.ArenaID, part block.Range, addrs []string, from string) error {
-	fetched, err := block.Fetch.Call(ctx, r.pool.To(from), &block.ArenaRanges{Arena: id, Ranges: []block.Range{part}})
+	fetched, err := block.Fetch.Call(ctx, r.pool.To(from), &block.FetchRequest{Arena: id, Ranges: []block.Range{part}})
 	if err != nil {
 		return err
 	}
@@ -92,7 +93,8 @@ const (
 )
 
 // ownersIn returns the keys of the arena's pieces, in batches that each lie in one partition.
-func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][]kv.Key, err error) {
+// A batch is a range, so that it also has the parts of any piece that is split before it is read.
+func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches []kv.Range, err error) {
 	ctx, cancel := context.WithTimeout(ctx, blockPatience) // a partition may have no leader
 	defer cancel()
 	for p := range paddock.Partition(r.store.Partitions()) {
@@ -103,7 +105,7 @@ func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][
 		} else if err != nil {
 			return nil, err
 		}
-		batches = append(batches, own.batches...)
+		batches = append(batches, own.spans...)
 	}
 	return batches, nil
 }
@@ -111,6 +113,7 @@ func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches [][
 // A batcher cuts a run of Owners into batches.
 type batcher struct {
 	batches   [][]kv.Key
+	spans     []kv.Range
 	lastBytes uint64
 }
 
@@ -118,9 +121,12 @@ func (b *batcher) add(k kv.Key, value []byte) {
 	last := len(b.batches) - 1
 	if last < 0 || len(b.batches[last]) >= tinyPiecesPerRescue || len(b.batches[last]) >= piecesPerRescue && b.lastBytes >= tinyBatchBytes {
 		b.batches, b.lastBytes, last = append(b.batches, nil), 0, last+1
+		b.spans = append(b.spans, kv.Range{From: k})
 	}
+	span := &b.spans[last]
+	span.To = max(span.To, k+"\x00")
 	if piece, ok := reclaim.RangeOf(k, value); ok {
-		b.lastBytes += piece.Length()
+		b.lastBytes, span.To = b.lastBytes+piece.Length(), max(span.To, schema.OwnerKey(k.Partition(), arenaOf(k), piece.To))
 	}
 	b.batches[last] = append(b.batches[last], k)
 }
@@ -195,17 +201,17 @@ func (r *Rescuer) hasNothingBetter(ctx context.Context, addr string, part schema
 		return true, nil
 	}
 	wanted := []block.Range{{From: part.Offset, To: part.End()}}
-	fetched, err := block.Fetch.Call(ctx, r.pool.To(addr), &block.ArenaRanges{Arena: part.Arena, Ranges: wanted})
+	fetched, err := block.Fetch.Call(ctx, r.pool.To(addr), &block.FetchRequest{Arena: part.Arena, Ranges: wanted})
 	if err != nil {
 		return false, err
 	}
 	return len(fetched.Unreadable) == 0 && !slices.Equal(schema.Sums(fetched.Data), part.Sums), nil
 }
 
-func (r *Rescuer) holdingsUnder(ctx context.Context, owners []kv.Key) (holdings []holding, err error) {
-	err = r.store.View(ctx, owners[0].Partition(), func(tx kv.Tx) error {
+func (r *Rescuer) holdingsUnder(ctx context.Context, owners kv.Range) (holdings []holding, err error) {
+	err = r.store.View(ctx, owners.From.Partition(), func(tx kv.Tx) error {
 		holdings = nil
-		for _, k := range owners {
+		for _, k := range kv.ScanKeys(tx, owners, math.MaxInt32) {
 			if h, ok := r.inquire(tx).holdingUnder(k); ok {
 				holdings = append(holdings, h)
 			}

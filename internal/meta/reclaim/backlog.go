@@ -62,7 +62,7 @@ func (l *Lookout) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key,
 		case schema.TrashEntries:
 			k = table.In(p).From // all that matters is that there is one
 			fallthrough
-		case schema.UnlinkedInodes, schema.DeadPieces, schema.Sweeps, schema.TrashPolicies:
+		case schema.UnlinkedInodes, schema.DeadPieces, schema.Thinned, schema.Sweeps, schema.TrashPolicies:
 			if origin != ^uint64(table) {
 				news = append(news, k)
 			}

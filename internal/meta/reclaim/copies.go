@@ -121,17 +121,26 @@ func recordDiscards(outcomes map[paddock.ArenaID]outcome, share []block.ArenaRan
 // ask calls a block server once, unless it has lately been silent.
 func ask[Request, Reply any](ctx context.Context, r *reclaimer, l arena.Layout, server string, method wire.Caller[Request, Reply], request *Request) (*Reply, error) {
 	addr, known := l.Addrs[server]
-	if !known || !r.absent.mayAsk(server) {
+	if !known {
 		return nil, fmt.Errorf("%s: %w", server, paddock.ErrUnavailable)
 	}
-	ctx, cancel := context.WithTimeout(ctx, blockPatience)
-	defer cancel()
-	reply, err := method.Call(ctx, r.pool.To(addr), request)
-	r.absent.note(server, paddock.Transient(err))
+	reply, err := askAt(ctx, r, addr, method, request)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", server, err)
 	}
 	return reply, nil
+}
+
+// askAt is ask by address.
+func askAt[Request, Reply any](ctx context.Context, r *reclaimer, addr string, method wire.Caller[Request, Reply], request *Request) (*Reply, error) {
+	if !r.absent.mayAsk(addr) {
+		return nil, paddock.ErrUnavailable
+	}
+	ctx, cancel := context.WithTimeout(ctx, blockPatience)
+	defer cancel()
+	reply, err := method.Call(ctx, r.pool.To(addr), request)
+	r.absent.note(addr, paddock.Transient(err))
+	return reply, err
 }
 
 // absentees keeps a silent block server from slowing the work on the others. One call at a time finds out whether it is back.

@@ -29,17 +29,17 @@ const (
 	rowsPerForget    = 512
 )
 
-func (c *compactor) recordCompaction(ctx context.Context, from, to paddock.ArenaID) error {
+func (r *round) recordCompaction(ctx context.Context, from, to paddock.ArenaID) error {
 	k := schema.CompactionKey(from, to)
-	if k == c.recorded {
+	if _, done := r.recorded.Load(k); done {
 		return nil
 	}
-	err := c.store.Update(ctx, paddock.Control, func(tx kv.Tx) error {
+	err := r.store.Update(ctx, paddock.Control, func(tx kv.Tx) error {
 		tx.Max(k, time.Now().UnixNano())
 		return nil
 	})
 	if err == nil {
-		c.recorded = k
+		r.recorded.Store(k, nil)
 	}
 	return err
 }

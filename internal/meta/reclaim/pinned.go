@@ -36,10 +36,7 @@ func (r *reclaimer) returnToPinned(term context.Context) {
 				break
 			}
 			c.pinned.Delete(id)
-			c.mu.Lock()
-			c.live[id.(paddock.ArenaID)] = 0 // so that it is ripe, whatever it holds
-			c.mu.Unlock()
-			c.stirred.Ring()
+			c.putBack(id.(paddock.ArenaID))
 		}
 	}
 }

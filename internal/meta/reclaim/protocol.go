@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:1048576
-//msgp:vartuple DeadRequest SweepRequest SweepReply piecesRequest piecesReply ArenaPieces repackRequest repackReply relocateRequest move usedRequest
+//msgp:vartuple DeadRequest SweepRequest SweepReply piecesRequest piecesReply ArenaPieces repackRequest repackReply relocateRequest relocateReply move usedRequest
 
 const servers = paddock.RoleServer | paddock.RoleAdmin
 
@@ -24,7 +24,7 @@ var (
 	// repack asks the control partition's leader to compact a few arenas now.
 	repack = wire.Method[repackRequest, repackReply]{ID: 703, Name: "reclaim.Repack", Roles: servers}
 	// relocate points a partition's extents at a compactor's copies. It runs on the leader, where its many reads are local.
-	relocate = wire.Method[relocateRequest, wire.Empty]{ID: 704, Name: "reclaim.Relocate", Roles: paddock.RoleServer}
+	relocate = wire.Method[relocateRequest, relocateReply]{ID: 704, Name: "reclaim.Relocate", Roles: paddock.RoleServer}
 	// listUsed asks a partition's leader for the pieces that its extents have in an arena, in order.
 	listUsed = wire.Method[usedRequest, block.ArenaRanges]{ID: 705, Name: "reclaim.ListUsed", Roles: paddock.RoleServer}
 )
@@ -53,6 +53,11 @@ type relocateRequest struct {
 	Epoch paddock.Epoch
 	Arena paddock.ArenaID
 	Moves []move
+}
+
+type relocateReply struct {
+	// Unlike has the offsets of the pieces whose copies do not match their checksums, or that must be split first.
+	Unlike []uint64
 }
 
 // A move gives the offset of a piece, and its copy.

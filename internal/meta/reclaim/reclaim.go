@@ -4,8 +4,9 @@
 //   - A trash entry is dropped when it expires (trash.go), by the clocks of most servers (trash_time.go), and never for want of room. Its inode may then be unlinked.
 //   - An unlinked inode is freed once it is closed to opens and no mount holds it (unlinked.go).
 //   - A dead piece is discarded at once: the transaction that listed it dropped its last extent, and signed the row (dead.go).
+//   - A piece that is partly overwritten is split where it lies, and its unused parts are then dead (split.go).
 //   - An orphan is discarded once its tenure is sealed and neither a reverse map nor an extent names it (sweep.go, evidence.go, digests.go).
-//   - A mostly dead arena is emptied by copying its pieces, which then are dead (compact.go). After a salvage, fsck searches for the copies (search.go).
+//   - An arena that wastes room has its pieces copied, which then are dead (compact.go, compactor.go, move.go). After a salvage, fsck searches for the copies (search.go).
 //     After a restore of the block servers it needs the originals, so those are kept while a copy is missing (originals.go).
 //
 // All the work is stored, and a row is removed only after its work is done, so a
@@ -93,6 +94,7 @@ func Start(config Config) {
 		var duties sync.WaitGroup
 		duties.Go(func() { r.freeUnlinked(term, p) })
 		duties.Go(func() { r.forwardDead(term, p) })
+		duties.Go(func() { r.splitThinned(term, p) })
 		duties.Go(func() { r.keepDigests(term, p) })
 		duties.Go(func() { r.expireTrash(term, p) })
 		duties.Go(func() { r.keepTrashTime(term, p) })

@@ -11,7 +11,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -250,13 +249,11 @@ func TestCompactionPacksScatteredPiecesBesideReadersAndWriters(t *testing.T) {
 		c.Must(a.Unmount())
 
 		// Rewrite files at the very moment that the compactor has their old bytes in hand.
-		var once sync.Once
+		var rewritten atomic.Bool
 		defer c.Watch(func(answer sim.Answer) {
-			if answer.Method == "block.Fetch" {
-				once.Do(func() {
-					c.Must(b.WriteFile("3", []byte("newer")))
-					c.Must(b.Unlink("4"))
-				})
+			if answer.Method == "block.Fetch" && !rewritten.Swap(true) {
+				c.Must(b.WriteFile("3", []byte("newer")))
+				c.Must(b.Unlink("4"))
 			}
 		})()
 		c.Await("the pieces are packed", time.Minute, func() bool { return allocated(c) < scattered-copies*files*3000 })
@@ -349,7 +346,7 @@ func allocated(c *sim.Cluster) (total int64) {
 
 // Each step of reclaiming is a call, and its caller or its server may lose power before the answer leaves.
 func TestReclaimingSurvivesAPowerCutAtAnyStep(t *testing.T) {
-	for _, method := range []string{"Census", "reclaim.DiscardDead", "reclaim.ListPieces", "block.Discard", "block.Fetch", "TakeArena", "block.Write", "reclaim.Relocate", "block.Drop"} {
+	for _, method := range []string{"Census", "reclaim.DiscardDead", "reclaim.ListPieces", "block.Discard", "block.Fetch", "TakeArena", "block.Pack", "reclaim.Relocate", "block.Drop"} {
 		for side, name := range []string{"caller", "server"} {
 			t.Run(method+"/"+name, func(t *testing.T) {
 				run(t, func(c *sim.Cluster, a, b *sim.Mount) {

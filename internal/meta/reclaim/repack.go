@@ -11,7 +11,7 @@ import (
 	"github.com/paddockfs/paddock/internal/net/route"
 )
 
-const arenasPerRepack = 16
+const arenasPerRepack = maxArenasAtOnce
 
 // Repack compacts every arena at full speed, whether or not it is worth it, and
 // returns the bytes that it rewrote. It may be cut short at any step.
@@ -34,9 +34,9 @@ func (r *reclaimer) repack(ctx context.Context, request *repackRequest) (*repack
 	arenas, next, err := r.newestArenas(ctx, request.Through)
 	c := &compactor{reclaimer: r, eager: true}
 	if err == nil && len(arenas) > 0 {
-		err = c.compact(ctx, "repacking", arenas)
+		_, err = c.compact(ctx, "repacking", arenas)
 	}
-	return &repackReply{Next: next, MovedBytes: c.movedBytes}, err
+	return &repackReply{Next: next, MovedBytes: c.movedBytes.Load()}, err
 }
 
 // newestArenas returns a few arenas up to the given one, and the number to go on from.

@@ -27,12 +27,19 @@ type Search struct {
 	taken map[paddock.ArenaID][]block.Range
 	// shared has the copies of noted pieces that overlap what is taken.
 	shared map[place]schema.Piece
+	// parts has, for each part of a piece that may have been split off, the places that a note says it was moved to.
+	parts map[part][]place
 }
 
 // A place is where a piece begins.
 type place struct {
 	arena  paddock.ArenaID
 	offset uint64
+}
+
+type part struct {
+	place
+	length uint32
 }
 
 func placeOf(p *schema.Piece) place { return place{p.Arena, p.Offset} }
@@ -54,6 +61,7 @@ func NewSearch(lost []schema.Piece) *Search {
 	s := &Search{
 		noted: map[place]*schema.Piece{}, long: map[fingerprint][]*content{},
 		found: map[place]schema.Piece{}, taken: map[paddock.ArenaID][]block.Range{}, shared: map[place]schema.Piece{},
+		parts: map[part][]place{},
 	}
 	for i := range lost {
 		piece := &lost[i]
@@ -95,6 +103,21 @@ func (s *Search) CopyOf(piece *schema.Piece) (found *schema.Piece, shared bool) 
 		return new(*c.sample), true
 	}
 	return nil, false
+}
+
+// WantParts has the search also look for these parts of a piece. They have no checksums, so only their notes can tell.
+func (s *Search) WantParts(id paddock.ArenaID, parts []block.Range) {
+	for _, r := range parts {
+		s.parts[part{place{id, r.From}, uint32(r.Length())}] = nil
+	}
+}
+
+// CopiesOfPart returns whatever a note calls a copy of one of those, without checksums.
+func (s *Search) CopiesOfPart(wanted *schema.Piece) (copies []schema.Piece) {
+	for _, at := range s.parts[part{placeOf(wanted), wanted.Length}] {
+		copies = append(copies, schema.Piece{Arena: at.arena, Offset: at.offset, Length: wanted.Length})
+	}
+	return copies
 }
 
 // Visit reads all that one block server holds and no file has.
@@ -150,6 +173,9 @@ func (s *Search) visitArena(ctx context.Context, pool *wire.Pool, addr string, i
 // examine finds the copies that lie wholly in a run of orphans.
 func (s *Search) examine(start place, run []byte) {
 	for at, original := range schema.Notes(run) {
+		if places, isWanted := s.parts[part{placeOf(&original), original.Length}]; isWanted {
+			s.parts[part{placeOf(&original), original.Length}] = append(places, place{start.arena, start.offset + uint64(at)})
+		}
 		piece := s.noted[placeOf(&original)]
 		if piece != nil && piece.Length == original.Length && slices.Equal(piece.Sums, schema.Sums(run[at:][:piece.Length])) {
 			moved := withLaterNotes(piece.MovedTo(start.arena, start.offset+uint64(at)), run[at:])
