@@ -48,6 +48,6 @@ func (fs *filesystem) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 	f.record.Locked()
 	fs.handBack(&r, f, true)
 	err := cmp.Or(f.record.TakeStores(r.ctx, 0, math.MaxInt64), f.Sync(r.ctx))
-	fs.noteSync(&r, f, err)
+	f.synced.noteSync(r.thread(), err)
 	return r.endChange(err)
 }

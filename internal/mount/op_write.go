@@ -47,7 +47,7 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	}
 	synced := in.Flags&syscall.O_DSYNC != 0
 	if part.Call != nil && !call.IsCounted() {
-		fs.doubtUnseen(r.asker(), f, &part, in.Unique, synced)
+		fs.doubtUnseen(r.asker(), f, call, &part, in.Unique, synced)
 	}
 	if !f.direct && err == nil {
 		taken := fs.watchPaged(r, f, call, &part, synced)

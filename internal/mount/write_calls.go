@@ -62,16 +62,20 @@ func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, leng
 // Only the death of its thread can cut such a call short without a true count. So if the thread is dying when the call is found to be over,
 // and the call may have lost a part, it is dropped and the file's writers fail.
 //
-// A synced call through the pages that finished has sent an FSYNC, which ended it while the thread lived. Any other may have lost a part
-// if the kernel has withdrawn a request since, or if the part was full and a fatal signal may have kept the next bytes from being paged in.
-func (fs *filesystem) doubtUnseen(writer *proc.Caller, f *openFile, part *client.Part, unique uint64, synced bool) {
+// A synced call through the pages that finished has sent an FSYNC, which ended it while the thread lived. No program ends a call with a part of
+// just maxPartBytes. Any other may have lost a part if the kernel has withdrawn a request since, or if a fatal signal may have kept more from being paged in.
+func (fs *filesystem) doubtUnseen(writer *proc.Caller, f *openFile, call proc.Call, part *client.Part, unique uint64, synced bool) {
 	if writer.IsKernelThread() {
 		return
 	}
 	thread, process := writer.Thread, writer.Process()
-	full := len(part.Data) == maxPartBytes || !f.direct && (part.Offset+uint64(len(part.Data)))%4096 == 0
+	if synced && !f.direct && !part.Append && !call.NamesOffset() {
+		f.synced.expectSync(thread, part)
+	}
+	unfinished := synced && !f.direct || len(part.Data) == maxPartBytes
+	mayGoOn := f.direct && !call.IsWriteOfOneBuffer32() || !f.direct && (part.Offset+uint64(len(part.Data)))%4096 == 0
 	part.Call.Torn = func() bool {
-		return (synced && !f.direct || fs.device.LastWithdrawn() > unique || full && process.DiesOfSignal()) && thread.IsDying()
+		return (unfinished || fs.device.LastWithdrawn() > unique || mayGoOn && process.DiesOfSignal()) && thread.IsDying()
 	}
 	// A withdrawal shows only once a later request has been read. The probe makes one.
 	returned := part.Call.Returned

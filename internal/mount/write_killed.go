@@ -23,6 +23,8 @@ type lag struct {
 	end  uint64
 	// syncer, if not 0, has written all its bytes through the pages, and has yet to be told that they are synced. The offset lags only if it dies first.
 	syncer proc.Thread
+	// unseen says that the call may not have gone by the offset at all. So that is never moved, and a write there fails.
+	unseen bool
 	// stuck says that the last try reached no descriptor of the open file.
 	stuck atomic.Bool
 	// refused says that a write has met it, and moved that it has been mended since. The kernel does not lock the offset of an open file
@@ -40,17 +42,21 @@ func (s *syncedCall) lagging() *lag {
 	return nil
 }
 
-// noteSync is giveUp for the answer to an FSYNC, which ends a synced write through the pages.
-func (fs *filesystem) noteSync(r *request, f *openFile, err error) {
-	if f.direct || !f.syncs && f.synced.lag.Load() == nil {
+// expectSync is for a part of an unseen write through the pages, which an FSYNC will follow.
+func (s *syncedCall) expectSync(writer proc.Thread, part *client.Part) {
+	next := &lag{left: []uint64{part.Offset}, end: part.Offset + uint64(len(part.Data)), syncer: writer, unseen: true}
+	if l := s.lag.Load(); l != nil && l.syncer == writer && l.end == part.Offset {
+		next.left = l.left
+	} else if s.lagging() != nil {
 		return
 	}
-	if err == nil || !r.thread().IsKilled() {
-		if l := f.synced.lag.Load(); l != nil && l.syncer != 0 && l.syncer == r.thread() {
-			f.synced.lag.CompareAndSwap(l, nil)
-		}
-	} else if call, _ := fs.callIn(r); call.Buffers() == 0 && !call.NamesOffset() && call.Number != unix.SYS_FSYNC && call.Number != unix.SYS_FDATASYNC {
-		_ = f.Abandon(err)
+	s.lag.Store(next)
+}
+
+// noteSync is for the answer to an FSYNC. A caller that lives is told of a failure, and rightly finds the offset unmoved.
+func (s *syncedCall) noteSync(caller proc.Thread, err error) {
+	if l := s.lag.Load(); l != nil && l.syncer != 0 && l.syncer == caller && (err == nil || !caller.IsKilled()) {
+		s.lag.CompareAndSwap(l, nil)
 	}
 }
 
@@ -111,6 +117,8 @@ func (fs *filesystem) checkOffset(r *request, f *openFile, call proc.Call, part 
 			s.lag.CompareAndSwap(l, nil)
 		}
 		return nil
+	case l.unseen:
+		return errLags
 	}
 	if l.refused.Store(true); l.moved.Load() {
 		s.lag.CompareAndSwap(l, nil)
@@ -147,7 +155,7 @@ func (fs *filesystem) mendOffset(f *openFile) {
 // mend seeks through a copy of some process's descriptor. It needs f.synced.mending.
 func (fs *filesystem) mend(f *openFile) {
 	l := f.synced.lagging()
-	if l == nil || l.moved.Load() {
+	if l == nil || l.unseen || l.moved.Load() {
 		return
 	}
 	for d := range proc.AllDescriptors() {

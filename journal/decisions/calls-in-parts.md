@@ -17,7 +17,7 @@ We first moved a shared offset from where the last part had left it, and 65 of 9
 
 **What it costs.** A write through the pages that has several parts pays one copy from its caller's memory and one read of its limits. A direct write pays a look in an empty table.
 
-**What is left,** by reading. A write by io_uring, by `io_submit` or by a 32-bit program shows no length here, and can stay in part. So can one that bad memory or a limit would have cut short anyway.
+**What is left.** Writes that show no length are in [killed-writes.md](killed-writes.md).
 A reader on the same node can see the first parts until the killed process has exited.
 
 ## A long read by io_uring

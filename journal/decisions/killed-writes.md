@@ -13,7 +13,7 @@ We found this by reading `fdget_pos`. A lag that has refused a write now refuses
 We paused the servers to trace a false `EIO`, and found lines written over a whole record. A killed caller's wait ends after 250 ms, the call fails, and the kernel leaves the offset at its start. But the publication goes on.
 That held for a plain direct `O_SYNC` write too. The lag is now noted whenever such a wait is given up. If the call is unseen, the file's writers fail instead. `write-killed-in-its-sync-leaves-the-offset-at-its-end` failed each time before.
 
-One form is left, by reading: an unseen `O_SYNC` write through the pages, at a shared offset, that is killed between its last part and its `FSYNC` just after a probe has taken the file's lock.
+An unseen `O_SYNC` write through the pages may or may not have gone by the offset. If its thread dies before its `FSYNC` is answered, the offset is left alone, and a write at the call's start gets `EIO`. No case forces that.
 
 ## A write whose length cannot be seen
 
@@ -27,7 +27,11 @@ We knew that a write by io_uring could be left in part through the pages. The ne
 | **Drop it if its thread is dying and it may have lost a part** | 0 of 36 files wrong in each of 8 runs, and in 2 on an emulated 6.1. |
 
 The kernel numbers a request before it withdraws it, so a killed part leaves a gap in the numbers (`fusedev/withdrawals.go`). The kernel can also stop without a request, if it must page in the caller's buffer.
-A fatal signal after a full part therefore counts too. We found no trace of that second way when the process ends by its own `exit`, or when a direct write has several buffers, so the manual lists it beside buffers that are not mapped.
+So a part of just 1,044,481 bytes counts too, and so does a fatal signal after any part that may have had a successor.
+
+That leaves a process that ends by its own `exit` while its ring or another thread is in a write, whose buffer is not in memory, and which is direct with several buffers or, before Linux 6.6, unsynced through the pages.
+`fuse_fill_write_pages` and `fuse_get_user_pages` then fail before a request is made, and the call returns a short count, as for bad memory. The mount gets the very requests of a program that wrote just those bytes and exited without `close`.
+An error would drop that program's finished write, so we give none. We did not try to reproduce it, and nobody else has checked this argument.
 
 It costs a false error where a finished write meets those signs, which `docs/races.md` describes. An ordinary write pays nothing.
 
@@ -37,7 +41,8 @@ About one turn in 400 of `killed-records-through-the-pages-are-whole` read bytes
 Linux 6.1 and 6.12 mark the pages of a failed write as invalid. 7.3 keeps those beyond the file's end, and the notice that raises the size brings them into the file. `killed-write-that-is-never-sent-shows-no-bytes` shows it each time.
 
 We first raised the size by a `stat` in place of the notice, and the pages stayed. Now each gap in the numbers recalls the files that are written through the pages, which from 6.6 are only those with `O_SYNC` in a process that has an io_uring.
-A gap shows only with the next request. A `read` makes one first, and so does the killed process's exit. A map that touches the page before either, just after another node's write, could still see it.
+A gap shows only with the next request. A `read` makes one first, and so does the killed process's exit. But a map makes none, and `killed-write-that-is-never-sent-shows-in-no-map` showed the bytes at the first try.
+So the mount makes a request of its own before it follows such a file's growth, and raises no size while the pages are in doubt. By reading, a write that begins and is withdrawn between that request and the notice can still show until the next request.
 
 ## The false `EIO`
 

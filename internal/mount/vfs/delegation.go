@@ -186,6 +186,7 @@ func (f *File) needsLock() bool {
 }
 
 func (f *File) release() {
+	f.doubted = false
 	f.table.client.Return(f.inode)
 	f.padding.reads.overtake()
 	f.unfinished, f.handedOver, f.miscopied, f.refused = false, false, false, span{}

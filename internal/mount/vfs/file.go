@@ -79,6 +79,7 @@ type File struct {
 	// See copies.go.
 	copying           sync.RWMutex // keeps write-backs out while the client takes a copy; taken before mu
 	copiedTo, probing bool
+	doubted           bool // see DoubtPages
 	miscopied         bool // pages have bytes that the file has not, until their recall ends
 	refused           span // those pages, if the write found no room; their write-back would publish it
 	quirks            Quirks

@@ -154,7 +154,7 @@ func (f *File) extend(ctx context.Context, known uint64) (size uint64, err error
 
 // raise sends a notice, which may sleep on a page that a write holds, or a reader's load, even one that has yet to arrive. It needs busy.
 func (f *File) raise(size uint64) {
-	if f.least >= size {
+	if f.least >= size || f.doubted {
 		return
 	}
 	f.mayHave(size)
@@ -182,7 +182,7 @@ func (f *File) settle(ctx context.Context, known uint64, delegated bool) (size u
 				return err
 			}
 			size = f.size(known)
-			if f.raise(size); !f.has(size) {
+			if f.raise(size); !f.has(size) && !f.doubted {
 				f.offer(ctx, size, grace<<try)
 			}
 			return nil
