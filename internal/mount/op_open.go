@@ -28,15 +28,16 @@ type openFile struct {
 	stores bool // so a map of it can be stored to
 	syncs  bool // it has O_DSYNC
 
-	openedAt  time.Time
-	opener    proc.Thread
-	noted     bool         // by noteOpeners
-	passedOn  atomic.Bool  // another process has loaded pages through it
-	searches  atomic.Int32 // see page_storers.go
-	lockCalls lockCalls
-	retired   atomic.Bool   // see generations.go
-	caughtUp  atomic.Uint64 // the file's version as of its open, or of catchUpWith
-	ringMarks sync.Map      // of ringMark, by process
+	openedAt   time.Time
+	opener     proc.Thread
+	noted      bool         // by noteOpeners
+	passedOn   atomic.Bool  // another process has loaded pages through it
+	searches   atomic.Int32 // see page_storers.go
+	lockCalls  lockCalls
+	retired    atomic.Bool   // see generations.go
+	caughtUp   atomic.Uint64 // the file's version as of its open, or of catchUpWith
+	ringMark   atomic.Pointer[ringMark]
+	triesFirst atomic.Bool // see noteRingStep
 
 	// These find the ends of its calls; see write_calls.go.
 	synced      syncedCall

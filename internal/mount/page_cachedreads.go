@@ -114,32 +114,32 @@ func (fs *filesystem) settleFor(r *request, f *openFile) (uint64, error) {
 	return f.record.Settle(r.ctx, uint32(reader))
 }
 
-// A ringMark is what a file was like when the earliest read began that a process's io_uring may still have under way.
+// A ringMark is what a file was like at a descriptor's reads by io_uring, until another node changed it.
 type ringMark struct {
 	state  client.ReadState
 	grants uint64
 }
 
 // noteRingStep is for the GETATTR of a read that may be by io_uring. That takes the pages which are there, and comes back later for the rest,
-// with nothing to say which read it goes on with. So after a change only a first try is let through, until the process has no other read under way.
-// The kernel ends a read that is refused with the count that it has.
+// with nothing to say which read it goes on with. Nor does anything prove that the earlier reads are over. So after a change only first tries are let through.
+// The kernel ends a read that is refused with the count that it has. Its first try has had pages loaded, so the next gets further.
 func (fs *filesystem) noteRingStep(r *request, f *openFile) error {
 	reading := fs.threads.Reading(r.thread())
 	if !reading.ByRing {
 		return nil
 	}
-	process, now := r.thread().Leader(), ringMark{f.ReadState(uint32(r.thread())), f.record.Grants()}
-	known, _ := f.ringMarks.LoadOrStore(process, now)
+	now := &ringMark{f.ReadState(uint32(r.thread())), f.record.Grants()}
 	// A write of this node waits for a try, and not for the whole read.
-	if mark := known.(ringMark); mark.state.IsOfSameWrites(now.state) || mark.grants == now.grants {
-		f.ringMarks.Store(process, now)
+	if mark := f.ringMark.Load(); mark == nil || mark.state.IsOfSameWrites(now.state) || mark.grants == now.grants {
+		f.ringMark.CompareAndSwap(mark, now)
 		return nil
 	}
-	if process.HasOneRingRequest() {
-		f.ringMarks.Store(process, now)
-	}
-	if !reading.IsFirstTry {
+	switch {
+	case reading.IsFirstTry:
+		f.triesFirst.Store(true)
+		return nil
+	case f.triesFirst.Load():
 		return errSourceChanged
 	}
-	return nil
+	return syscall.ESTALE // its reads all go to workers, and to make them again would not help
 }

@@ -31,9 +31,10 @@ Any part of 256 bytes or more can have another behind it. So the mount sums ever
 ## A read by io_uring through the page cache
 
 It takes the pages that are there, and comes back for the rest from task work or a worker. An earlier attempt found nothing to tell those tries apart. The stack does: only the first is in `io_submit_sqes`.
-After another node's change, later tries are refused until the process is seen to have one request under way. On 6.1, 0 of 267 reads of 1.2 MB mixed. With 4 MB the emulated guest ran out of time.
+After another node's change, later tries through that descriptor are refused. On 6.1, 0 of 267 reads of 1.2 MB mixed. With 4 MB the emulated guest ran out of time.
 
-That count is submissions less completions, so a ring that has had extra completions can be miscounted. A lasting error would be exact, but would stop a follower of a log at its first append.
+We first let them through again once the ring's submissions less its completions came to one. But a multishot request upsets that count, so it could choose a wrong answer.
+The lasting error costs less than we feared: a first try has pages loaded, so a program that tries again gets on, and a read that ends at the end of the file needs no second try.
 
 ## Zeros
 
@@ -41,6 +42,7 @@ That count is submissions less completions, so a ring that has had extra complet
   It waits until each has slept or been sampled in its own code. That replaces 5 ms of processor time, which proved nothing. The race was never forced, so no case shows the cure.
   To look at every thread of the machine would also find a process that was sent the descriptor. That took 110 to 170 ms for each append, with 3,500 threads on a busy machine,
   and `calls-on-a-growing-mapped-log-are-prompt` went from 0.7 s to over 2. It is now done only if an opener has ended.
+  `sendfile-of-a-sent-log-has-no-zeros` tries such a process: 319,710 calls beside 1,717 appends and a real-time task met no zeros. Its call makes no request at all, since `filemap_splice_read` takes the page and then reads the size.
 - **In a map.** A page that a stalled write may still clear is no longer loaded. The kernel asks again for one that it only read ahead, and a fault gets `SIGBUS`.
 
 ## A store that races a write through the pages
@@ -49,4 +51,5 @@ If the page no longer shows the write's bytes, and a write-back has changed them
 
 The first form doubted every such page that had been written back, and `plain-write-beside-a-dirty-page-survives` got `EIO` on 6.1. We spared pages that had merely missed the copy,
 and then those that a notice showed the write to have locked. Still 5 of 1,216 writes were doubted: a `close` wrote the page back, the write copied, and a look-up dropped it.
-That leaves the same page and the same requests as a store which puts back the very bytes that the write replaced. So only a write-back that changed those bytes counts, and such a store can still be lost.
+That leaves the same page and the same requests as a store which puts back the very bytes that the write replaced. So only a write-back that changed those bytes counts, and such a store can still be lost:
+`store-that-undoes-a-write-survives` lost 1 of 220 on 6.1.

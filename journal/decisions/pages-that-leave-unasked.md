@@ -47,7 +47,8 @@ They were known from reading. `hidden-read-into-a-map-is-kept-or-fails-its-sync`
 ## What is left
 
 That last process is still missed if it never syncs, and another does that for it. Nothing tells the mount that a descriptor has been sent, and only the maps of every process show who has one.
-To read those at each write-back was the first form, which did not finish.
+To read those at each write-back was the first form, which did not finish. `read-into-a-sent-map-is-kept-or-fails-the-senders-sync` shows the loss.
+The kernel makes no request for the sending, the `mmap`, the pin of a page that is there, or the landing. It does write the page back, but that request is like any other map's.
 
 ## A read-only map beside an `O_RDWR` descriptor
 

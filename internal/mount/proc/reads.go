@@ -190,8 +190,8 @@ func AwaitPageReaders(ctx context.Context, threads []Thread) (asleep []Thread, _
 	}
 }
 
-// The offsets at which a process maps the counts of an io_uring, and its submissions.
-const ringCountsAt, ringEntriesAt = 0, 0x10000000
+// ringEntriesAt is the offset at which a process maps the submissions of an io_uring.
+const ringEntriesAt = 0x10000000
 
 // ringMemory returns the start of that part of the ring which has the descriptor, or nil if it is not to be seen.
 func (t Thread) ringMemory(descriptor uint32, offset, most uint64) []byte {
@@ -225,28 +225,4 @@ func (t Thread) mostSubmittedBuffers(call Call) (buffers int) {
 		}
 	}
 	return buffers
-}
-
-// HasOneRingRequest reports whether the process's rings are seen to have exactly one submission more than they have completions and waiting polls.
-func (t Thread) HasOneRingRequest() bool {
-	var requests uint32
-	for _, name := range t.ringsAmong(namesIn(t.path("fd"))) {
-		descriptor, _ := strconv.ParseUint(name, 10, 32)
-		info := t.fdinfo(uint32(descriptor))
-		submitted, err := strconv.ParseUint(field(info, "SqTail"), 10, 32)
-		completed, _ := strconv.ParseUint(field(info, "CqTail"), 10, 32)
-		if err != nil { // later kernels show nothing while the ring is locked, and keep both pairs of counts and then their masks and sizes side by side
-			var counts struct{ SqHead, SqTail, CqHead, CqTail, SqMask, CqMask, SqEntries, CqEntries uint32 }
-			_, err := binary.Decode(t.ringMemory(uint32(descriptor), ringCountsAt, uint64(binary.Size(counts))), binary.NativeEndian, &counts)
-			if err != nil || counts.SqMask+1 != counts.SqEntries || counts.CqMask+1 != counts.CqEntries {
-				return false
-			}
-			submitted, completed = uint64(counts.SqTail), uint64(counts.CqTail)
-		}
-		its := uint32(submitted-completed) - waitingPolls(string(info))
-		if requests += its; its > 1 {
-			return false
-		}
-	}
-	return requests == 1
 }
