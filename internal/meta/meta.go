@@ -34,6 +34,7 @@ import (
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
 // Config describes one metadata server.
@@ -57,9 +58,10 @@ type Config struct {
 	BlockServers, SpreadBlockServers, NearBlockServers []string
 	// Peers are as in store.Config.
 	Peers []string
-	// HighWater and NoteHighWater show a disk to be old when no witness can. See store.Config.
+	// HighWater, NoteHighWater and LastWrite show a disk to be old when no witness can. See store.Config.
 	HighWater     store.HighWater
 	NoteHighWater func(store.HighWater) error
+	LastWrite     disk.File
 	// Grace is how long a server may be down before its replicas or copies are rebuilt. Zero means the default.
 	Grace time.Duration
 
@@ -93,7 +95,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
 		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers, NearBlockServers: cfg.NearBlockServers,
 		Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
-		Peers: cfg.Peers, HighWater: cfg.HighWater, NoteHighWater: cfg.NoteHighWater, Salvaged: salvaged, MigrateRow: schema.Migrate, DomainOf: cfg.DomainOf,
+		Peers: cfg.Peers, HighWater: cfg.HighWater, NoteHighWater: cfg.NoteHighWater, LastWrite: cfg.LastWrite, Salvaged: salvaged, MigrateRow: schema.Migrate, DomainOf: cfg.DomainOf,
 		ShowsChange: func(key []byte) bool { return schema.TableOf(kv.Key(key)) == schema.Receipts },
 	})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
 // A Member is a metadata server.
@@ -42,6 +43,8 @@ type Config struct {
 	// HighWater is what NoteHighWater was last given. That, if not nil, should sync it somewhere other than in Dir. Each change waits for that.
 	HighWater     HighWater
 	NoteHighWater func(HighWater) error
+	// LastWrite, if it has an FS, is where each write is copied while the log syncs it. That usually spares the wait for NoteHighWater, and belongs on the same storage.
+	LastWrite disk.File
 	// DomainOf, if not nil, returns a server's failure domain. A partition's replicas are kept in different ones, if there are enough.
 	DomainOf func(name, addr string) string
 	// Grace is how long a server may be down before its replicas are made again elsewhere. Zero means DefaultGrace.
