@@ -76,6 +76,9 @@ func TestARealPrometheusFillsEveryPanelAndRaisesAnAlert(t *testing.T) {
 	prometheus := startPrometheus(t, c)
 	startFarm(t, c, nil)
 	c.Must("fence", "mount3")
+	if set := clustertest.Run(t, "quota", "set", c.Mount(1), "--bytes", "1PB"); set.Code != 0 {
+		t.Fatal(set.Stderr)
+	}
 
 	var dashboard struct {
 		Panels []struct {

@@ -96,3 +96,10 @@ groups:
         annotations:
           summary: 'The credential of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}.'
           action: 'Run "paddock credential renew", and copy the file to that host.'
+      - alert: PaddockQuotaIsNearlyFull
+        expr: max by (path, limit) (paddock_quota_used_ratio) >= 0.9
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.path }} has used {{ $value | humanizePercentage }} of its quota of {{ $labels.limit }}.'
+          action: 'Find what fills it with "paddock du". Delete some of that, or raise the limit with "paddock quota set".'

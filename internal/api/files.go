@@ -251,6 +251,8 @@ type MakeRequest struct {
 type MakeReply struct {
 	Attr  Attr
 	Found bool
+	// MayBeFull is as in an AdmitWriteReply.
+	MayBeFull bool
 }
 
 // A LinkRequest gives an inode another name.

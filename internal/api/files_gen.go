@@ -1716,14 +1716,15 @@ func (z *LookupRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MakeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Attr.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Attr")
 		return
 	}
 	o = msgp.AppendBool(o, z.Found)
+	o = msgp.AppendBool(o, z.MayBeFull)
 	return
 }
 
@@ -1752,6 +1753,14 @@ func (z *MakeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayBeFull, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayBeFull")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1766,7 +1775,7 @@ func (z *MakeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MakeReply) Msgsize() (s int) {
-	s = 1 + z.Attr.Msgsize() + msgp.BoolSize
+	s = 1 + z.Attr.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

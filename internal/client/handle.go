@@ -158,6 +158,7 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 	made = newHandle(f, under, who, flags)
 	if made.draft != nil {
 		made.noteCreated()
+		made.draft.noteAdmission(reply.MayBeFull)
 	}
 	return made, 0, nil
 }

@@ -64,6 +64,8 @@ type draft struct {
 
 	room     data.Reservation // for the tail, and for the part that is being copied; see write_room.go
 	reserved reservedRun
+	// admittedAt is when the file was last known to lie outside every full quota; see checkQuota.
+	admittedAt time.Time
 
 	intent  intent
 	handles []*Handle // that have not been released

@@ -56,6 +56,9 @@ func (d *draft) admit(ctx context.Context, part *Part) (admission, error) {
 	if err == nil {
 		err = d.checkPartition(ctx)
 	}
+	if err == nil {
+		err = d.checkQuota(ctx, part)
+	}
 	if err != nil {
 		return admission{}, err
 	}

@@ -11,9 +11,10 @@ import (
 
 // spaceNews rides on the join and the renewals, so that even an idle mount knows when the disks are nearly full.
 type spaceNews struct {
-	low     atomic.Bool
-	saidLow wait.Bell
-	cramped atomic.Pointer[[]paddock.Partition]
+	low       atomic.Bool
+	quotaFull atomic.Bool
+	saidLow   wait.Bell
+	cramped   atomic.Pointer[[]paddock.Partition]
 }
 
 func (t *term) cramped() (partitions []paddock.Partition) {
@@ -27,7 +28,8 @@ func (t *term) cramped() (partitions []paddock.Partition) {
 
 func (l *Lease) noteSpace(room api.Room, cramped []paddock.Partition) {
 	l.space.cramped.Store(&cramped)
-	switch room {
+	l.space.quotaFull.Store(room&api.QuotaFull != 0)
+	switch room &^ api.QuotaFull {
 	case api.RoomAmple:
 		l.space.low.Store(false)
 	case api.RoomLow:
@@ -41,6 +43,9 @@ func (l *Lease) IsSpaceLow() bool { return l.space.low.Load() }
 
 // LowSpace rings each time that they say so.
 func (l *Lease) LowSpace() wait.Bell { return l.space.saidLow }
+
+// IsAnyQuotaFull reports whether the servers last said that some quota was full of bytes.
+func (l *Lease) IsAnyQuotaFull() bool { return l.space.quotaFull.Load() }
 
 // IsCramped reports whether the servers last said that a metadata server of the partition was full.
 func (l *Lease) IsCramped(p paddock.Partition) bool {

@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/meta/delegation"
+	"github.com/paddockfs/paddock/internal/meta/usage"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -39,6 +40,7 @@ type files struct {
 	holders *lease.Holders
 	arenas  arenas
 	arbiter *delegation.Arbiter
+	usage   *usage.Keeper
 	serials *serials
 	waiters lockWaiters
 	// directories counts the mkdirs, to deal them round the partitions.
@@ -48,8 +50,8 @@ type files struct {
 }
 
 // serveFiles registers the file calls. Call it before the store runs.
-func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, arenas arenas, arbiter *delegation.Arbiter, owner api.Caller, seed uint64) {
-	f := &files{store: s, holders: holders, arenas: arenas, arbiter: arbiter, serials: newSerials(s)}
+func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, arenas arenas, arbiter *delegation.Arbiter, quotas *usage.Keeper, owner api.Caller, seed uint64) {
+	f := &files{store: s, holders: holders, arenas: arenas, arbiter: arbiter, usage: quotas, serials: newSerials(s)}
 	f.directories.Store(seed)
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) { f.format(ctx, p, owner) })
 
@@ -83,6 +85,8 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.Restore.Handle(server, f.restore)
 	api.Purge.Handle(server, f.purge)
 
+	f.serveUsage(server)
+
 	api.SetLock.Handle(server, f.setLock)
 	api.TestLock.Handle(server, f.testLock)
 }
@@ -105,6 +109,7 @@ func (f *files) make(ctx context.Context, r *api.MakeRequest) (*api.MakeReply, e
 	if err := f.leads(home); err != nil {
 		return nil, err
 	}
+	headroom, mayBeFull := f.usage.ForMake(ctx, r.Dir)
 	p := home
 	// A retry keeps its directory at home, so that no mkdir depends on a partition that is down.
 	if r.Mode&syscall.S_IFMT == syscall.S_IFDIR && !r.ID.Retry {
@@ -120,16 +125,24 @@ func (f *files) make(ctx context.Context, r *api.MakeRequest) (*api.MakeReply, e
 	if err != nil {
 		return nil, err
 	}
-	return grow(ctx, f, home, &r.Change, func(c *namespace.Call) (*api.MakeReply, error) { return c.Make(r, fresh) })
+	return grow(ctx, f, home, &r.Change, func(c *namespace.Call) (*api.MakeReply, error) {
+		c.Headroom = headroom
+		reply, err := c.Make(r, fresh)
+		if err == nil {
+			reply.MayBeFull = mayBeFull
+		}
+		return reply, err
+	})
 }
 
 func (f *files) link(ctx context.Context, r *api.LinkRequest) (*api.Attr, error) {
 	if err := f.exists(r.Inode.Partition()); err != nil {
 		return nil, err
 	}
+	headroom := f.usage.ForMove(ctx, r.Dir.Partition(), r.Inode, r.Dir)
 	return pastWriters(ctx, f, r.ID.Epoch, func(heard namespace.Heard) (*api.Attr, error) {
 		return grow(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) {
-			c.Heard = heard
+			c.Heard, c.Headroom = heard, headroom
 			return c.Link(r)
 		})
 	})
@@ -143,9 +156,10 @@ func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected
 	if err := f.exists(r.ToDir.Partition()); err != nil {
 		return nil, err
 	}
+	headroom := f.headroomToRename(ctx, r)
 	return pastWriters(ctx, f, r.ID.Epoch, func(heard namespace.Heard) (*api.Affected, error) {
 		return alter(ctx, f, r.FromDir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) {
-			c.Heard = heard
+			c.Heard, c.Headroom = heard, headroom
 			return c.Rename(r)
 		})
 	})
@@ -153,12 +167,13 @@ func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected
 
 func (f *files) setAttr(ctx context.Context, r *api.SetAttrRequest) (*api.Attr, error) {
 	r.Acquire = r.Acquire && f.arbiter.IsTurnOf(r.Inode, r.ID.Epoch, api.Exclusive)
+	headroom := f.headroomToResize(ctx, r)
 	spare, err := f.spareFor(ctx, r)
 	if err != nil {
 		return nil, err
 	}
 	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) {
-		c.Spare = spare
+		c.Spare, c.Headroom = spare, headroom
 		return c.SetAttr(r)
 	})
 }
@@ -182,7 +197,11 @@ func (f *files) publish(ctx context.Context, r *api.PublishRequest) (*api.Attr, 
 }
 
 func (f *files) allocate(ctx context.Context, r *api.AllocateRequest) (*api.Attr, error) {
-	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) { return c.Allocate(r) })
+	headroom := f.usage.ForReservation(ctx, r.Inode)
+	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) {
+		c.Headroom = headroom
+		return c.Allocate(r)
+	})
 }
 
 func (f *files) setXattr(ctx context.Context, r *api.SetXattrRequest) (*api.Attr, error) {

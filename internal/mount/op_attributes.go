@@ -223,11 +223,16 @@ func (fs *filesystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fus
 	}
 	r := fs.begin(cancel, in)
 	space, err := fs.client.Space(r.ctx)
+	var limits *api.LimitsReply
+	if err == nil {
+		limits, err = fs.client.Limits(r.ctx, r.inode)
+	}
 	if err == nil {
 		unit := blockBytes * uint64(max(space.Copies, 1))
 		free := (space.CapacityBytes - min(space.UsedBytes, space.CapacityBytes)) / unit
 		*out = fuse.StatfsOut{Blocks: space.CapacityBytes / unit, Bfree: free, Bavail: free,
 			Files: freeInodes, Ffree: freeInodes, Bsize: blockBytes, Frsize: blockBytes, NameLen: namespace.MaxNameBytes}
+		applyLimits(out, limits)
 	}
 	return r.end(err)
 }

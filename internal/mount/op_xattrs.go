@@ -45,6 +45,8 @@ func (fs *filesystem) SetXAttr(cancel <-chan struct{}, in *fuse.SetXAttrIn, name
 	switch name {
 	case setTrashAttribute:
 		return r.endChange(fs.setTrash(&r, value))
+	case setQuotaAttribute:
+		return r.endChange(fs.setQuota(&r, value))
 	case restoreAttribute:
 		return r.endChange(fs.restore(&r, value))
 	case acl.AccessName:

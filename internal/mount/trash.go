@@ -63,12 +63,17 @@ func (fs *filesystem) restore(r *request, value []byte) error {
 }
 
 func (fs *filesystem) Ioctl(cancel <-chan struct{}, in *fuse.IoctlIn, given []byte, _ *fuse.IoctlOut, into []byte) fuse.Status {
-	if in.Cmd != listTrashIoctl && in.Cmd != purgeTrashIoctl || len(into) != ioctlBytes {
+	if in.Cmd < listTrashIoctl || in.Cmd > listQuotasIoctl || len(into) != ioctlBytes {
 		return fuse.ENOSYS
 	}
 	r := fs.begin(cancel, &in.InHeader)
-	if in.Cmd == purgeTrashIoctl {
+	switch in.Cmd {
+	case purgeTrashIoctl:
 		return r.endChange(fs.purgeTrash(&r, given, into))
+	case usageIoctl:
+		return r.end(fs.usage(&r, given, into))
+	case listQuotasIoctl:
+		return r.end(fs.listQuotas(&r, given, into))
 	}
 	return r.end(fs.listTrash(&r, given, into))
 }

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -10,6 +11,12 @@ import (
 
 // isAlmighty reports whether the caller is root with every capability. One that lacks some says which it has.
 func isAlmighty(c *api.Caller) bool { return c.UID == root && c.UserNamespace == nil }
+
+// Administers reports whether the caller may set quotas. An owner may not, since it could then lift its own.
+// Nor may root in a container, which lacks CAP_SYS_ADMIN or has it over only some users.
+func Administers(c *api.Caller) bool {
+	return isAlmighty(c) || c.UID == root && capable(c, unix.CAP_SYS_ADMIN, root, root) && c.UserNamespace.UIDs[0].Count == math.MaxUint32
+}
 
 // capable reports whether the caller has a capability in a user namespace that maps both the user and the group.
 // Root's are mapped only for root, so no namespace reaches what root alone may, which may be squashed.

@@ -73,6 +73,14 @@ func (n node) visibleSize() uint64 {
 	return n.Size
 }
 
+// visibleAllocation is the Allocated that readers see.
+func (n node) visibleAllocation() uint64 {
+	if n.Cut != nil {
+		return min(n.Allocated, n.visibleSize())
+	}
+	return n.Allocated
+}
+
 // visibleSpan returns the first run of the file, from an offset on, that no Cut hides. It may be empty.
 func (n node) visibleSpan(offset uint64) (from, to uint64) {
 	switch {

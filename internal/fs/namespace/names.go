@@ -28,7 +28,7 @@ func (c *Call) Make(r *api.MakeRequest, fresh paddock.Inode) (*api.MakeReply, er
 		return nil, err
 	}
 	record, err := c.newRecord(p.dir, r)
-	if err != nil {
+	if err = firstOf(err, c.Headroom.admit(1)); err != nil {
 		return nil, err
 	}
 	n := node{fresh, record}
@@ -100,7 +100,7 @@ func (c *Call) Link(r *api.LinkRequest) (*api.Attr, error) {
 	case !n.hasRoomForLink():
 		return nil, syscall.EMLINK
 	}
-	if err := firstOf(access.Link(n.attr(), &c.Caller), c.mayFill(p)); err != nil {
+	if err := firstOf(access.Link(n.attr(), &c.Caller), c.mayFill(p), c.Headroom.admit(1)); err != nil {
 		return nil, err
 	}
 	if err := c.checkComplete(false, n); err != nil {

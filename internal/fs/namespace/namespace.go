@@ -16,6 +16,7 @@
 //     Unlinked, and if it is a directory it has no entries.
 //   - Following Links from any named directory leads to the root.
 //   - A file's extents do not overlap or pass its size, and add up to Allocated. Readers see less while it has a Cut.
+//   - An inode that has a name is counted once in the usage of the directories above it (sizes.go).
 //   - A piece has an Owner, whose Live adds up its extents, until it is Dead.
 //   - A change to a file's bytes or attributes writes its Inode key, and a change
 //     to a directory's entries writes its ChangeTime key. Caches depend on this.
@@ -68,6 +69,8 @@ type Call struct {
 	Cursor uint64
 	// Spare is an unused number in the partition of a file that the call empties, for the trash to keep its bytes under.
 	Spare paddock.Inode
+	// Headroom is what the quotas leave.
+	Headroom Headroom
 }
 
 // Format makes the root, if there is none.
@@ -123,6 +126,10 @@ func loadFile(tx kv.Tx, id paddock.Inode) (node, error) {
 
 func (n node) save(tx kv.Tx) {
 	n.SizeCopy = n.Size + 1
+	Recharge(tx, n.id, n.Inode)
+	if n.unlinked() && !n.InTrash() {
+		n.dropQuota(tx)
+	}
 	schema.Put(tx, schema.InodeKey(n.id), n.Inode)
 }
 
@@ -149,8 +156,7 @@ func (n node) attrValue() api.Attr {
 		a.Parent, a.Name = n.Links[0].Dir, n.Links[0].Name
 	}
 	if n.Cut != nil {
-		a.Size = n.visibleSize()
-		a.Allocated = min(a.Allocated, a.Size)
+		a.Size, a.Allocated = n.visibleSize(), n.visibleAllocation()
 	}
 	return a
 }

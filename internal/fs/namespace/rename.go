@@ -63,6 +63,7 @@ func (c *Call) move(from, to place, source node, r *api.RenameRequest) (*api.Aff
 		c.mayVacate(from, source, source.IsDir()),
 		c.mayFill(to),
 		c.mayReparent(from, to, source),
+		c.Headroom.admit(1),
 		c.checkBelief(to, r.Believed),
 	); err != nil {
 		return nil, err
@@ -81,6 +82,7 @@ func (c *Call) replace(from, to place, source, target node, r *api.RenameRequest
 		c.mayVacate(to, target, source.IsDir()),
 		c.mayReparent(from, to, source),
 		c.checkEmpty(target),
+		c.Headroom.admit(1),
 		c.checkBelief(to, r.Believed),
 	); err != nil {
 		return nil, err
@@ -101,6 +103,7 @@ func (c *Call) exchange(from, to place, source, target node) (*api.Affected, err
 		c.mayVacate(to, target, target.IsDir()),
 		c.mayReparent(from, to, source),
 		c.mayReparent(to, from, target),
+		c.Headroom.admit(1),
 	); err != nil {
 		return nil, err
 	}

@@ -43,6 +43,9 @@ func (c *Call) reserve(n node, s schema.Span, cuts bool) error {
 	if next.Bytes+cutBytes == n.Reserved.Unwritten() {
 		return nil
 	}
+	if err := c.Headroom.admit(next.Bytes - n.Reserved.Unwritten()); err != nil {
+		return err
+	}
 	p := n.id.Partition()
 	others := uint64(max(schema.ReservedBytes.Read(c.Tx, p)-int64(n.Reserved.Cost()), 0))
 	wanted := next.Cost() + cutBytes

@@ -65,6 +65,9 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 	if err := n.mayChangeBytes(c.Tx, r.ID.Epoch); err != nil {
 		return err
 	}
+	if err := c.Headroom.admit(r.Size - min(n.visibleSize(), r.Size)); err != nil {
+		return err // or else stores to a map could fill the new hole, and those cannot be refused
+	}
 	old := *n.Inode
 	if err := c.markWritten(n); err != nil {
 		return err

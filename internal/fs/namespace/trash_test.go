@@ -355,7 +355,7 @@ func TestAnUnusedTrashCostsOneBlindWriteAndAUsedOneNoConflict(t *testing.T) {
 			return err
 		})
 	}
-	if s := unlink("a"); len(slices.Compact(s.written)) != 5 || s.scans > 0 || slices.Contains(s.read, schema.UnkeptKey(dir)) {
+	if s := unlink("a"); len(slices.Compact(s.written)) != 6 || s.scans > 0 || slices.Contains(s.read, schema.UnkeptKey(dir)) {
 		t.Errorf("an unlink wrote %q, and scanned %d times", s.written, s.scans)
 	}
 	tr.fragment(moved, 1)

@@ -69,6 +69,10 @@ type Inode struct {
 	Serials []uint64
 	// Reserved is nil unless fallocate(2) has set room aside for bytes that have yet to be written.
 	Reserved *Reservation
+	// Charged is what it has added to a directory's usage.
+	Charged Charge
+	// Quota is nil unless it is a directory that has one.
+	Quota *Quota
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.

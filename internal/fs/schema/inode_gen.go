@@ -147,8 +147,8 @@ func (z *Entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 37
-	o = append(o, 0xdc, 0x0, 0x25)
+	// array header, size 39
+	o = append(o, 0xdc, 0x0, 0x27)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -247,6 +247,20 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Reserved.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Reserved")
+			return
+		}
+	}
+	o, err = z.Charged.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Charged")
+		return
+	}
+	if z.Quota == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Quota.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Quota")
 			return
 		}
 	}
@@ -679,6 +693,33 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Charged.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Charged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Quota = nil
+		} else {
+			if z.Quota == nil {
+				z.Quota = new(Quota)
+			}
+			bts, err = z.Quota.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quota")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -723,6 +764,12 @@ func (z *Inode) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Reserved.Msgsize()
+	}
+	s += z.Charged.Msgsize()
+	if z.Quota == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Quota.Msgsize()
 	}
 	return
 }

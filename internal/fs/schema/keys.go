@@ -18,6 +18,9 @@
 //	k directory        counter   present while its trash policy has yet to be handed down
 //	m directory inode  counter   present if that file, at any depth beneath it, may have lost writes
 //	o epoch inode      counter   present while the epoch is writing the file
+//	v directory field  counter   changes to its Usage that have yet to be carried up; the directory may be in any partition
+//	z parent dir field counter   the Usage beneath dir
+//	q directory        counter   the QuotaState of a directory in any partition
 //	p arena offset     Owner     the reverse map: which inode a piece belongs to
 //	X arena            counter   the digest of the extents that the partition has in the arena
 //	F arena offset     counter   present while that piece may be worth splitting
@@ -77,6 +80,9 @@ const (
 	TrashPolicies   Table = 'k'
 	IncompleteFiles Table = 'm'
 	OpenIntents     Table = 'o'
+	PendingUsage    Table = 'v'
+	TotalUsage      Table = 'z'
+	QuotaStates     Table = 'q'
 	Owners          Table = 'p'
 	Digests         Table = 'X'
 	Thinned         Table = 'F'

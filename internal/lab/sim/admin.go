@@ -106,11 +106,13 @@ func (c *Cluster) LiveBytes() (total uint64) {
 	return total
 }
 
-// RemoveEverything deletes every file, stops the mounts, and waits for empty disks.
+// RemoveEverything checks the totals, deletes every file, stops the mounts, and waits for empty disks.
 func (c *Cluster) RemoveEverything() {
 	c.Helper()
 	time.Sleep(grant.Window(c.Shape.Lease)) // an impatient mount would not wait for what the dead had cached
+	c.CheckTotals(".")
 	c.Must(c.Mounts[0].RemoveAll("."))
+	c.CheckTotals(".")
 	c.unmountAll()
 	c.AwaitEmptyDisks()
 }

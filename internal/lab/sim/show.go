@@ -107,6 +107,10 @@ func (w *show) run() (stop func()) {
 	if w.hasACL {
 		repeat(w.admitAndDismiss)
 	}
+	repeat(w.shuffle)
+	if w.hasQuotas() {
+		repeat(w.limit)
+	}
 	if w.Shape.DeviceBytes > 0 {
 		w.load.FullDisks("small disks")
 		repeat(w.render)

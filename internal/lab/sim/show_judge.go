@@ -26,6 +26,7 @@ func (w *show) judge(confirmedBy time.Time) {
 		}
 	}
 	w.log.Info("JUDGED THE SHOW", "saves", len(w.saves), "found", len(found))
+	w.CheckTotals(showDir)
 	w.close()
 }
 

@@ -153,7 +153,7 @@ func (t *torture) examine(ctx context.Context) error {
 	if t.backup != nil {
 		steps = append(steps, t.restoreBackup, t.crashAndCheck)
 	}
-	for _, step := range append(steps, t.checkReclaimed) {
+	for _, step := range append(steps, t.checkTotals, t.checkReclaimed) {
 		if err := step(ctx); err != nil || ctx.Err() != nil {
 			return err
 		}

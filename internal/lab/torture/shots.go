@@ -25,6 +25,7 @@ const (
 	featureRm     = "rm"
 	featureACLs   = "acls"
 	featureBackup = "backup"
+	featureQuotas = "quotas"
 )
 
 // ruleFeatures is broken by a shot that is not as its last confirmed step left it.
@@ -41,6 +42,9 @@ func (t *torture) chooseFeatures() {
 		default:
 			t.report.Features = append(t.report.Features, feature)
 		}
+	}
+	if t.hasQuotas() {
+		t.report.Features = append(t.report.Features, featureQuotas)
 	}
 	t.say("features: %v", t.report.Features)
 }
@@ -147,6 +151,9 @@ func (s *shot) live() {
 	isShared := s.random.IntN(2) == 0
 	s.share(!isShared)
 	s.share(isShared)
+	if s.uses(featureQuotas) {
+		s.fillQuota()
+	}
 	if s.uses(featureTrash) {
 		s.do(`"$paddock" trash set $shot --keep 1h`)
 		s.removeAndRestore()

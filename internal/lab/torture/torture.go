@@ -42,7 +42,7 @@ type Config struct {
 	Faults []string
 	// Hold keeps a fenced mount held until the torture releases it. Otherwise it resumes by itself.
 	Hold bool
-	// Features has the seed turn on some of the trash, "paddock rm", ACLs and a backup.
+	// Features has the seed turn on some of the trash, "paddock rm", ACLs, quotas and a backup.
 	Features bool
 	Progress io.Writer
 }

@@ -142,6 +142,8 @@ func (e *examiner) examine(ctx context.Context, s *slice) (*sliceReply, error) {
 		err = x.strays(ctx)
 	case dataPart:
 		err = x.data(ctx)
+	case sizesPart:
+		err = x.sizes(ctx)
 	case accountsPart:
 		err = x.accounts(ctx)
 	default:

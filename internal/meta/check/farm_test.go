@@ -272,6 +272,8 @@ func call[Request, Reply any](f *farm, server *sim.BlockServer, method wire.Meth
 // vanish removes every trace of a file from the metadata, and leaves its bytes where they are.
 func (f *farm) vanish(name string) {
 	p := f.inodes[name].Partition()
+	charge := get[schema.Inode](f, f.inodeKey(name)).Charged
+	f.Tamper(p, func(tx kv.Tx) { schema.PendingKey(p, charge.Dir).Add(tx, charge.Usage().Negated()) })
 	f.remove(f.ownerKey(name), f.extent(name).Key, f.entryKey(name), f.inodeKey(name))
 	f.add(schema.InodeCount.Key(p), -1)
 	f.add(schema.OwnedBytes.Key(p), -int64(len(f.files[name])))

@@ -93,7 +93,7 @@ func (c *checker) run(ctx context.Context) error {
 	if c.VerifyData {
 		steps = append(steps, c.checkData)
 	}
-	for _, step := range append(steps, c.checkAccounts) {
+	for _, step := range append(steps, c.checkSizes, c.checkAccounts) {
 		if err := c.converge(ctx, step); err != nil {
 			return err
 		}

@@ -54,6 +54,10 @@ func (q *inquiry) apply(subject Subject) {
 		q.entry(k, q.tx.Get(k), dir != nil && dir.IsDir())
 	case ownerRule:
 		q.owner(k, q.tx.Get(k))
+	case chargeRule:
+		q.charge(inodeOf(k), q.inode(inodeOf(k)))
+	case totalRule:
+		q.total(inodeOf(k))
 	case fenceRule:
 		q.fence(k)
 	case transactionRule:

@@ -108,6 +108,7 @@ func (q *inquiry) exists(id paddock.Inode) bool { return int(id.Partition()) < q
 
 func (q *inquiry) save(id paddock.Inode, record *schema.Inode) {
 	record.SizeCopy = record.Size + 1
+	q.recharge(id, record)
 	schema.Put(q.tx, schema.InodeKey(id), record)
 }
 

@@ -69,7 +69,7 @@ func (p *pass) strands(model slice, parts ...part) (strands []slice, rows int64)
 			model.Partition = paddock.Partition(i)
 			count := plan.Inodes / rowsPerSlice
 			switch part {
-			case nodesPart, dataPart:
+			case nodesPart, dataPart, sizesPart:
 				first, serials := span(plan.FirstSerial, min(plan.LastSerial, int64(paddock.Inode(math.MaxUint64).Serial())))
 				strands, rows = cut(strands, model, uint64(paddock.MakeInode(model.Partition, first)), serials, count), rows+plan.Inodes
 			case ownersPart:

@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:1048576
-//msgp:vartuple Subject Finding Salvage slice sliceReply planRequest planReply mendRequest mendReply releaseRequest doubtsRequest doubtsReply ScrubRequest
+//msgp:vartuple Subject Finding Salvage slice sliceReply share planRequest planReply mendRequest mendReply releaseRequest doubtsRequest doubtsReply ScrubRequest
 
 const operators = paddock.RoleServer | paddock.RoleAdmin
 
@@ -59,7 +59,7 @@ const (
 	LostData                          // no copy of a piece is sound
 	StrayArena                        // only block servers know an arena, and nothing uses it
 	LeakedSpace                       // sealed bytes belong to nothing, and nobody is about to free them
-	WrongAccount                      // a partition's counter differs from what it counts
+	WrongAccount                      // a partition's counter, or a directory's usage, differs from what it counts
 	// KnownLoss is no problem. It is LostData that a repair has already reported.
 	KnownLoss
 )
@@ -79,6 +79,9 @@ const (
 	pieceRule
 	arenaRule
 	accountRule
+	// These are decided in one transaction, like the first.
+	chargeRule
+	totalRule
 )
 
 // A Subject is a rule, and the key to apply it to.
@@ -131,6 +134,7 @@ const (
 	accountsPart             // whole: the partition's counters
 	arenasPart               // by arena: all partitions' reverse maps, against the block servers
 	straysPart               // whole: the block servers' lists, against the arenas' records
+	sizesPart                // by inode: the charges, against the directories' totals
 )
 
 // A slice is as much of a part as one call examines.
@@ -154,6 +158,8 @@ type slice struct {
 	FinishCuts bool
 	// Unexplained has arenasPart look only for leaked bytes, a piece at a time.
 	Unexplained bool
+	// Suspects has sizesPart put these directories to the rule for totals, and scan nothing.
+	Suspects []paddock.Inode
 	// After, unless it is empty, has nodesPart go on with the entries of the directory From that follow this key.
 	After string
 }
@@ -174,6 +180,18 @@ type sliceReply struct {
 	// These are the next slice's Offset and After.
 	NextOffset uint64
 	NextAfter  string
+	// Shares are what sizesPart has seen of each directory's usage.
+	Shares []share
+}
+
+// A share is one slice's part in the sum that a directory's usage must satisfy.
+type share struct {
+	Dir paddock.Inode
+	// Excess is what is stored for the directory, less what it holds. The shares of a sound directory add up to zero.
+	Excess schema.Usage
+	// Parent is the directory that its record is charged to, and Keepers are those that have a total for it.
+	Parent  paddock.Inode
+	Keepers []paddock.Inode
 }
 
 type planRequest struct{ Partition paddock.Partition }

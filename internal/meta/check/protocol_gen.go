@@ -1215,10 +1215,120 @@ func (z rule) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *share) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Dir.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Dir")
+		return
+	}
+	o, err = z.Excess.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Excess")
+		return
+	}
+	o, err = z.Parent.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Parent")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keepers)))
+	for za0001 := range z.Keepers {
+		o, err = z.Keepers[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keepers", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *share) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Dir.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dir")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Excess.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Excess")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Parent.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keepers")
+			return
+		}
+		if zb0002 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Keepers) >= int(zb0002) {
+			z.Keepers = (z.Keepers)[:zb0002]
+		} else {
+			z.Keepers = make([]paddock.Inode, zb0002)
+		}
+		for za0001 := range z.Keepers {
+			bts, err = z.Keepers[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keepers", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *share) Msgsize() (s int) {
+	s = 1 + z.Dir.Msgsize() + z.Excess.Msgsize() + z.Parent.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Keepers {
+		s += z.Keepers[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *slice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -1236,6 +1346,14 @@ func (z *slice) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Offset)
 	o = msgp.AppendBool(o, z.FinishCuts)
 	o = msgp.AppendBool(o, z.Unexplained)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspects)))
+	for za0001 := range z.Suspects {
+		o, err = z.Suspects[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspects", za0001)
+			return
+		}
+	}
 	o = msgp.AppendString(o, z.After)
 	return
 }
@@ -1373,6 +1491,31 @@ func (z *slice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspects")
+			return
+		}
+		if zb0004 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Suspects) >= int(zb0004) {
+			z.Suspects = (z.Suspects)[:zb0004]
+		} else {
+			z.Suspects = make([]paddock.Inode, zb0004)
+		}
+		for za0001 := range z.Suspects {
+			bts, err = z.Suspects[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Suspects", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.After, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "After")
@@ -1395,15 +1538,19 @@ func (z *slice) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *slice) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Doubted) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.After)
+	s = 1 + z.Partition.Msgsize() + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Doubted) + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Suspects {
+		s += z.Suspects[za0001].Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.After)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *sliceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Findings)))
 	for za0001 := range z.Findings {
@@ -1434,6 +1581,14 @@ func (z *sliceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.NextOffset)
 	o = msgp.AppendString(o, z.NextAfter)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Shares)))
+	for za0005 := range z.Shares {
+		o, err = z.Shares[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shares", za0005)
+			return
+		}
+	}
 	return
 }
 
@@ -1594,6 +1749,31 @@ func (z *sliceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shares")
+			return
+		}
+		if zb0006 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Shares) >= int(zb0006) {
+			z.Shares = (z.Shares)[:zb0006]
+		} else {
+			z.Shares = make([]share, zb0006)
+		}
+		for za0005 := range z.Shares {
+			bts, err = z.Shares[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shares", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1620,6 +1800,9 @@ func (z *sliceReply) Msgsize() (s int) {
 	for za0004 := range z.Silent {
 		s += msgp.StringPrefixSize + len(z.Silent[za0004])
 	}
-	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.NextAfter)
+	s += msgp.Uint64Size + msgp.StringPrefixSize + len(z.NextAfter) + msgp.ArrayHeaderSize
+	for za0005 := range z.Shares {
+		s += z.Shares[za0005].Msgsize()
+	}
 	return
 }

@@ -37,6 +37,9 @@ var forms = [256]form{
 	schema.IncompleteFiles: {2, false, kv.IsCounter},
 	schema.OpenIntents:     {2, false, kv.IsCounter},
 	schema.Runners:         {2, false, kv.IsCounter},
+	schema.PendingUsage:    {1, true, kv.IsCounter},
+	schema.TotalUsage:      {2, true, kv.IsCounter},
+	schema.QuotaStates:     {1, false, kv.IsCounter},
 	schema.Owners:          {2, false, nil},
 	schema.Digests:         {1, false, kv.IsCounter},
 	schema.Thinned:         {2, false, kv.IsCounter},
@@ -59,11 +62,12 @@ var forms = [256]form{
 	schema.Scrubs:          {0, false, decodes[schema.Scrub]},
 }
 
-// nodeTables are keyed by inode first. The ledger is every other table but the reverse map.
+// nodeTables are keyed by inode first. The ledger is every other table but the reverse map and the directories' totals.
 var (
 	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.UnkeptDeletes, schema.Subdirectories,
 		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes, schema.TrashEntries, schema.IncompleteFiles}
 	ledgerTables = []schema.Table{schema.Digests, schema.Thinned, schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Runners, schema.OpenIntents, schema.TrashPolicies, schema.Counters,
+		schema.PendingUsage, schema.QuotaStates,
 		schema.Epochs, schema.LatestEpochs, schema.MountNames, schema.Arenas, schema.Placements, schema.CopySets, schema.Unhealed, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
 )
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lab/sim"
@@ -63,7 +64,12 @@ func TestAHalfDoneCutIsNoDamageAndIsFinishedByScrubbing(t *testing.T) {
 				remount := f.unmount()
 				cuts := map[string]*schema.Cut{"a/b/large": {From: 100, To: 1 << 40, Shortens: true}, "d/patched": {From: 3000, To: 5000}}
 				for name, cut := range cuts {
-					edit(f, f.inodeKey(name), func(record *schema.Inode) { record.Cut = cut })
+					f.Tamper(f.inodes[name].Partition(), func(tx kv.Tx) {
+						record := schema.Get[schema.Inode](tx, f.inodeKey(name))
+						record.Cut = cut
+						namespace.Recharge(tx, f.inodes[name], record)
+						schema.Put(tx, f.inodeKey(name), record)
+					})
 				}
 				f.files["a/b/large"] = f.files["a/b/large"][:100]
 				clear(f.files["d/patched"][3000:5000])

@@ -99,7 +99,7 @@ func (g *gardener) plant() error {
 	case dir == nil || !dir.IsDir() || len(dir.Links) == 0:
 		return syscall.ENOENT
 	}
-	g.directory(g.Dir, g.Shot.name(), levels)
+	schema.PendingKey(p, g.Dir).Add(g.tx, g.directory(g.Dir, g.Shot.name(), levels))
 	g.tx.Max(schema.ChangeTimeKey(g.Dir), g.now)
 	g.tx.Add(schema.SubdirectoriesKey(g.Dir), 1)
 	g.tx.Add(schema.InodeCount.Key(p), int64(g.next-first))
@@ -135,26 +135,31 @@ func (g *gardener) node(parent paddock.Inode, name string, record schema.Inode) 
 	id := g.next
 	g.next++
 	record.Atime, record.Mtime, record.Ctime, record.Links = g.now, g.now, g.now, []schema.Link{{Dir: parent, Name: name}}
+	record.Charged = namespace.ChargeFor(&record)
 	schema.Put(g.tx, schema.InodeKey(id), &record)
 	schema.Put(g.tx, schema.EntryKey(parent, name), &schema.Entry{Inode: id, Type: record.Mode & syscall.S_IFMT})
 	return id
 }
 
-func (g *gardener) directory(parent paddock.Inode, name string, below [][]string) {
+// directory and file return what they add to the usage of the directory above.
+func (g *gardener) directory(parent paddock.Inode, name string, below [][]string) schema.Usage {
 	id := g.node(parent, name, schema.Inode{Mode: directoryMode, Size: namespace.DirectoryBytes})
+	var total schema.Usage
 	if len(below) == 0 {
 		for frame := 0; frame < framesPerLayer && g.files < g.Shot.Files; frame++ {
-			g.file(id, frameName(name, frame))
+			total = total.Plus(g.file(id, frameName(name, frame)))
 		}
-		return
+	} else {
+		for _, child := range below[0] {
+			total = total.Plus(g.directory(id, child, below[1:]))
+		}
+		g.tx.Put(schema.SubdirectoriesKey(id), kv.CounterValue(int64(len(below[0]))))
 	}
-	for _, child := range below[0] {
-		g.directory(id, child, below[1:])
-	}
-	g.tx.Put(schema.SubdirectoriesKey(id), kv.CounterValue(int64(len(below[0]))))
+	schema.TotalKey(parent, id).Add(g.tx, total)
+	return total.Plus(schema.Usage{Others: 1})
 }
 
-func (g *gardener) file(dir paddock.Inode, name string) {
+func (g *gardener) file(dir paddock.Inode, name string) schema.Usage {
 	g.contents = g.Shot.appendContents(g.contents[:0], g.files)
 	length := uint32(len(g.contents))
 	id := g.node(dir, name, schema.Inode{Mode: fileMode, Size: uint64(length), Allocated: uint64(length), Version: 1})
@@ -162,4 +167,5 @@ func (g *gardener) file(dir paddock.Inode, name string) {
 	schema.Put(g.tx, schema.ExtentKey(id, uint64(length)), &schema.Extent{Length: length, Piece: piece})
 	schema.Put(g.tx, schema.OwnerKey(id.Partition(), g.Arena, g.offset), &schema.Owner{Inode: id, Length: length, Live: length})
 	g.files, g.offset, g.digest = g.files+1, piece.End(), g.digest+piece.Digest(int64(length))
+	return schema.Usage{Bytes: int64(length), Files: 1}
 }

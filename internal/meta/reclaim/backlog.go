@@ -62,7 +62,7 @@ func (l *Lookout) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key,
 		case schema.TrashEntries:
 			k = table.In(p).From // all that matters is that there is one
 			fallthrough
-		case schema.UnlinkedInodes, schema.DeadPieces, schema.Thinned, schema.Sweeps, schema.TrashPolicies:
+		case schema.UnlinkedInodes, schema.DeadPieces, schema.Thinned, schema.Sweeps, schema.TrashPolicies, schema.PendingUsage, schema.QuotaStates:
 			if origin != ^uint64(table) {
 				news = append(news, k)
 			}
@@ -143,12 +143,18 @@ func (b *backlog) drain(ctx context.Context, pause time.Duration, work func([]kv
 			}
 			continue
 		}
-		select {
-		case <-b.stirred:
-		case <-time.After(rescanEvery):
-		case <-ctx.Done():
-		}
+		b.await(ctx)
 	}
+}
+
+// await returns when there is news or a scan is due, and reports whether ctx is still alive.
+func (b *backlog) await(ctx context.Context) bool {
+	select {
+	case <-b.stirred:
+	case <-time.After(rescanEvery):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }
 
 // take empties the backlog, and adds a page of the scan if one is under way or due.

@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+)
+
+// admissionLife is how long a file is taken to lie outside every full quota, once its partition has said so.
+const admissionLife = time.Second
+
+// Usage returns what lies beneath a directory.
+func (c *Client) Usage(ctx context.Context, who Caller, request api.UsageRequest) (*api.UsageReply, error) {
+	request.Caller = api.Caller{} // the request comes from a user, who must not say who it is
+	return askAs(ctx, c, who, request.Dir.Partition(), api.Usage, &request, &request.Caller)
+}
+
+// SetQuota changes a directory's limits.
+func (c *Client) SetQuota(ctx context.Context, who Caller, request api.SetQuotaRequest) error {
+	request.Change = api.Change{} // as in Usage
+	_, err := change(ctx, c, who, request.Dir.Partition(), api.SetQuota, &request)
+	return err
+}
+
+// ListQuotas returns a page of the quotas above, at and beneath a directory.
+func (c *Client) ListQuotas(ctx context.Context, who Caller, request api.ListQuotasRequest) (*api.ListQuotasReply, error) {
+	request.Caller = api.Caller{UserNamespace: who.userNamespace()} // at once, since quotas are left out with no refusal
+	return askAs(ctx, c, who, request.Dir.Partition(), api.ListQuotas, &request, &request.Caller)
+}
+
+// Limits returns the tightest limits on an inode.
+func (c *Client) Limits(ctx context.Context, inode paddock.Inode) (*api.LimitsReply, error) {
+	return ask(ctx, c, paddock.Control, api.Limits, &api.LimitsRequest{Inode: inode})
+}
+
+// checkQuota fails if the part would add to a quota that is full. The servers are asked only while the lease says that some quota is.
+//
+// Only the first part of a call is refused, and not one that the kernel has put in pages which a map shares.
+// So a refusal takes nothing out of the draft, and a call is accepted whole or not at all.
+func (d *draft) checkQuota(ctx context.Context, part *Part) error {
+	if !d.life.lease.IsAnyQuotaFull() || part.Exposed {
+		return nil
+	}
+	f := d.file
+	f.mu.Lock()
+	isAdmitted := d.call != nil || time.Since(d.admittedAt) < admissionLife
+	f.mu.Unlock()
+	if isAdmitted {
+		return nil
+	}
+	request := &api.AdmitWriteRequest{Inode: f.inode, Offset: part.Offset, Length: uint64(len(part.Data)), Append: part.Append}
+	reply, err := ask(ctx, f.client, f.inode.Partition(), api.AdmitWrite, request)
+	if err == nil {
+		d.noteAdmission(reply.MayBeFull)
+	}
+	return err
+}
+
+func (d *draft) noteAdmission(mayBeFull bool) {
+	if !mayBeFull && d.life.lease.IsAnyQuotaFull() {
+		d.file.mu.Lock()
+		defer d.file.mu.Unlock()
+		d.admittedAt = time.Now()
+	}
+}

@@ -1,0 +1,224 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/usage"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// These are the rules for fs/namespace/sizes.go. The leaders go on carrying amounts up while fsck runs.
+// That keeps every sum, so it can only make a sound directory a suspect, and fsck first lets it finish.
+
+const (
+	settlePatience    = 10 * time.Minute
+	suspectsPerSlice  = 1024
+	settlePassesAtAll = 2 * maxDepth
+)
+
+// recharge is namespace.Recharge for a record that may be damaged.
+func (q *inquiry) recharge(id paddock.Inode, record *schema.Inode) {
+	if !q.exists(record.Charged.Dir) {
+		record.Charged = schema.Charge{}
+	}
+	namespace.Recharge(q.tx, id, record)
+}
+
+// charge is the rule that an inode is charged to its first directory, for what it holds.
+func (q *inquiry) charge(id paddock.Inode, record *schema.Inode) {
+	if record != nil && record.Charged != namespace.ChargeFor(record) {
+		q.find(WrongAccount, func() { q.save(id, record) }, "it is charged as %+v, and should be as %+v", record.Charged, namespace.ChargeFor(record)).Inode = id
+	}
+}
+
+// total is the rule that what is stored for a directory is what it holds, and that it keeps totals only of its own subdirectories.
+func (q *inquiry) total(dir paddock.Inode) {
+	var held, stored schema.Usage
+	subdirectories := map[paddock.Inode]bool{}
+	kv.ScanAll(q.tx, schema.Entries.Of(dir), func(k kv.Key, value []byte) {
+		id := decodeEntry(value).Inode
+		if child := q.inode(id); child != nil && child.Charged.Dir == dir && len(child.Links) > 0 && child.Links[0] == (schema.Link{Dir: dir, Name: schema.Name(k)}) {
+			if held = held.Plus(child.Charged.Usage()); child.IsDir() {
+				subdirectories[id] = true
+			}
+		}
+	})
+	var malformed []kv.Key
+	strays := map[paddock.Inode]schema.Usage{}
+	kv.ScanAll(q.tx, schema.TotalUsage.Of(dir), func(k kv.Key, value []byte) {
+		child := schema.Number[paddock.Inode](k, 1)
+		switch {
+		case !wellFormed(k) || !kv.IsCounter(value) || !q.exists(child):
+			malformed = append(malformed, k)
+		case !subdirectories[child] && (dir != 0 || child != paddock.Root):
+			strays[child] = strays[child].Plus(schema.UsageIn(k, value))
+		default:
+			held = held.Plus(schema.UsageIn(k, value))
+		}
+	})
+	if len(malformed) > 0 || len(strays) > 0 {
+		q.find(WrongAccount, func() {
+			for _, k := range malformed {
+				q.tx.Delete(k)
+			}
+			for child := range strays {
+				namespace.CarryBack(q.tx, dir, child)
+			}
+		}, "directory %d has %d totals that are damaged, or are of no subdirectory of its", dir, len(malformed)+len(strays))
+		return
+	}
+	if dir == 0 { // which only keeps the root's total
+		return
+	}
+	record := q.inode(dir)
+	if record != nil && record.IsDir() && (record.Charged.Dir != 0 || dir == paddock.Root) && q.exists(record.Charged.Dir) {
+		stored = schema.TotalKey(record.Charged.Dir, dir).Get(q.tx)
+	}
+	for p := range paddock.Partition(q.partitions) {
+		stored = stored.Plus(schema.PendingKey(p, dir).Get(q.tx))
+	}
+	if stored != held {
+		f := q.find(WrongAccount, func() { schema.PendingKey(dir.Partition(), dir).Add(q.tx, held.Minus(stored)) },
+			"the usage of directory %d is %+v, and should be %+v", dir, stored, held)
+		if record != nil {
+			f.Inode = dir
+		}
+	}
+}
+
+// checkSizes adds up every slice's shares, and has the directories that do not come out even put to the rule.
+// It passes over a filesystem whose inodes are still being charged after an upgrade.
+func (c *checker) checkSizes(ctx context.Context, r *round) error {
+	settling, cancel := context.WithTimeout(ctx, settlePatience)
+	defer cancel()
+	passes := settlePassesAtAll
+	if c.report.Remaining > 0 {
+		passes = 1 // a cycle of directories would never settle
+	}
+	if progress, err := usage.Settle(settling, c.router, c.partitions, passes); err != nil {
+		return err
+	} else if progress.Counting {
+		c.Log.Info("the totals of directories are not checked, since the files of an earlier release are still being counted")
+		return nil
+	}
+	sums := shares{}
+	err := c.examine(ctx, "sizes", slice{}, []part{sizesPart}, func(reply *sliceReply) {
+		c.gather(r, reply)
+		for _, s := range reply.Shares {
+			sums.add(s)
+		}
+	})
+	if err != nil || len(r.first) > 0 { // the sums mean nothing until the charges are right
+		return err
+	}
+	for p, suspects := range sums.suspects(c.partitions) {
+		for some := range slices.Chunk(suspects, suspectsPerSlice) {
+			reply, err := c.examineOne(ctx, &slice{Partition: p, Part: sizesPart, To: math.MaxUint64, Limit: len(some), Suspects: some}, slicePatience)
+			if err != nil {
+				return err
+			}
+			c.gather(r, reply)
+		}
+	}
+	return nil
+}
+
+type shares map[paddock.Inode]share
+
+func (all shares) add(s share) {
+	sum := all[s.Dir]
+	sum.Dir, sum.Excess, sum.Parent = s.Dir, sum.Excess.Plus(s.Excess), max(sum.Parent, s.Parent)
+	for _, keeper := range s.Keepers {
+		if !slices.Contains(sum.Keepers, keeper) {
+			sum.Keepers = append(sum.Keepers, keeper)
+		}
+	}
+	all[s.Dir] = sum
+}
+
+func (all shares) suspects(partitions int) map[paddock.Partition][]paddock.Inode {
+	suspected := map[paddock.Inode]bool{}
+	for dir, sum := range all {
+		if sum.Excess != (schema.Usage{}) && dir != 0 {
+			suspected[dir] = true
+		}
+		for _, keeper := range sum.Keepers {
+			if keeper != sum.Parent || keeper == 0 && dir != paddock.Root {
+				suspected[keeper] = true
+			}
+		}
+	}
+	byPartition := map[paddock.Partition][]paddock.Inode{}
+	for dir := range suspected {
+		if p := dir.Partition(); int(p) < partitions {
+			byPartition[p] = append(byPartition[p], dir)
+		}
+	}
+	return byPartition
+}
+
+func (x *examination) sizes(ctx context.Context) error {
+	var suspects []Subject
+	for _, dir := range x.Suspects {
+		suspects = append(suspects, Subject{totalRule, string(schema.InodeKey(dir))})
+	}
+	if suspects == nil {
+		snapshot, err := x.store.Snapshot(ctx, x.Partition)
+		if err != nil {
+			return err
+		}
+		suspects, err = x.siftSizes(snapshot)
+		if err := errors.Join(err, snapshot.Close()); err != nil {
+			return err
+		}
+	}
+	return each(ctx, suspects, x.judge)
+}
+
+func (x *examination) siftSizes(snapshot *store.Snapshot) (suspects []Subject, _ error) {
+	seen := shares{}
+	var record schema.Inode
+	inodes := snapshot.Iterate(schema.Inodes.Between(x.Partition, x.From, x.To))
+	for ; inodes.Next(); x.reply.Examined++ {
+		k := inodes.Key()
+		if id := uint64(inodeOf(k)); id > x.From && (x.reply.Examined >= int64(x.Limit) || len(suspects) >= maxSuspects) {
+			x.reply.Next = id
+			break
+		}
+		if record = (schema.Inode{Links: record.Links[:0], Serials: record.Serials[:0]}); schema.Decode(inodes.Value(), &record) != nil {
+			continue
+		}
+		if record.Charged != namespace.ChargeFor(&record) {
+			suspects = append(suspects, Subject{chargeRule, string(k)})
+		}
+		if seen.add(share{Dir: record.Charged.Dir, Excess: record.Charged.Usage().Negated()}); record.IsDir() {
+			seen.add(share{Dir: inodeOf(k), Parent: record.Charged.Dir})
+		}
+	}
+	pending := snapshot.Iterate(schema.PendingUsage.Between(x.Partition, x.From, x.reply.Next))
+	for pending.Next() {
+		seen.add(share{Dir: inodeOf(pending.Key()), Excess: schema.UsageIn(pending.Key(), pending.Value())})
+	}
+	totals := snapshot.Iterate(schema.TotalUsage.Between(x.Partition, x.From, x.reply.Next))
+	for totals.Next() {
+		k := totals.Key()
+		parent, amount := inodeOf(k), schema.UsageIn(k, totals.Value())
+		if parent.Partition() != x.Partition || !wellFormed(k) || !kv.IsCounter(totals.Value()) {
+			suspects = append(suspects, Subject{recordRule, string(k)})
+			continue
+		}
+		seen.add(share{Dir: parent, Excess: amount.Negated()})
+		seen.add(share{Dir: schema.Number[paddock.Inode](k, 1), Excess: amount, Keepers: []paddock.Inode{parent}})
+	}
+	x.reply.Shares = slices.Collect(maps.Values(seen))
+	return suspects, errors.Join(inodes.Close(), pending.Close(), totals.Close())
+}

@@ -1,0 +1,27 @@
+package reclaim
+
+import (
+	"context"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/store"
+)
+
+// A Backlog lets a duty of another package take its work from the Lookout.
+type Backlog struct{ b *backlog }
+
+// Follow returns the backlog of a table that Enter listens for, for one term of leadership.
+func (l *Lookout) Follow(term context.Context, s *store.Store, p paddock.Partition, table schema.Table) Backlog {
+	return Backlog{l.follow(term, s, p, table)}
+}
+
+// Take empties the backlog, and reports whether a scan of the table has more to add. One call may be under way at a time.
+func (b Backlog) Take(ctx context.Context) (keys []kv.Key, scanning bool) { return b.b.take(ctx) }
+
+// Add gives back keys whose work is not done.
+func (b Backlog) Add(keys ...kv.Key) { b.b.add(keys...) }
+
+// Await returns when Take may have something new, and reports false if ctx ends first.
+func (b Backlog) Await(ctx context.Context) bool { return b.b.await(ctx) }
