@@ -111,11 +111,10 @@ func UsageIn(k kv.Key, value []byte) (u Usage) {
 }
 
 // ChargedBelow is a number. Each of a partition's inodes that has a lower one has been charged, even if a format before 6 stored it.
-// It is AllCharged once they all have.
-const (
-	ChargedBelow Counter = "charged below"
-	AllCharged           = -1
-)
+const ChargedBelow Counter = "charged below"
+
+// AllCharged is the last value of ChargedBelow.
+const AllCharged = -1
 
 // A Quota limits the usage beneath a directory. Zero is no limit.
 type Quota struct {

@@ -86,6 +86,7 @@ func FuzzAMountCannotStopTheServers(f *testing.F) {
 				method := open[forger.random.IntN(len(open))]
 				vandal.send(method, forger.forge(method.Request))
 			}
+			must(bystander, api.SetQuota, api.SetQuotaRequest{Change: bystander.change(), Dir: paddock.Root}) // root on any mount may have set one
 			bystander.shrinkIfStretched()
 			bystander.publish(1)
 			f.mount("newcomer")
