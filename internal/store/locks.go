@@ -18,7 +18,8 @@ const (
 	shared mode = iota
 	commuting
 	exclusive
-	// claimed asks those who are behind in line not to change the key, and claimedToChange not to lock it either.
+	// claimed is for a read, and asks those who are behind in line not to change the key. claimedToChange asks them only not to lock it,
+	// since nothing else can hinder a change. If it held up other changes, the creates that had met one lock would go on one at a time.
 	claimed
 	claimedToChange
 )
@@ -132,7 +133,7 @@ func (t *lockTable) over(span read) iter.Seq[lock] {
 // blocks reports whether l stands in the way of a use of its key.
 func (l lock) blocks(use mode, place ticket, preparing bool) bool {
 	if l.mode >= claimed {
-		return (use != shared || preparing && l.mode == claimedToChange) && l.holder.ticket.isAheadOf(place)
+		return (l.mode == claimed && use != shared || l.mode == claimedToChange && preparing) && l.holder.ticket.isAheadOf(place)
 	}
 	return l.mode != use || use == exclusive
 }

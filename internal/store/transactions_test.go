@@ -314,6 +314,26 @@ func TestAClaimOnWhatIsOnlyReadHoldsUpNoOtherReader(t *testing.T) {
 	})
 }
 
+func TestChangesThatHaveMetALockGoOnTogether(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
+		c.boot()
+		s := c.leader(1).store()
+		s.leader(1).mu.Lock()
+		s.leader(1).claim(s.newTicket(), read{From: key(1, "entries")}, claimedToChange)
+		s.leader(1).mu.Unlock()
+		attempts := 0
+		c.must(s.Update(within(t, 10*time.Second), 1, func(tx kv.Tx) error {
+			attempts++
+			tx.Add(key(1, "entries"), 1)
+			return nil
+		}))
+		if attempts != 1 {
+			t.Errorf("it took %d attempts", attempts)
+		}
+	})
+}
+
 func TestPreparedReadsStarveNeitherAWriterNorASnapshot(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
