@@ -28,6 +28,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/lab/simnet"
+	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/host"
@@ -129,6 +130,10 @@ func Run(t *testing.T, shape Shape, test func(*Cluster)) {
 		}
 		c.Must(host.Format(ctx, c.pool, Names(c.Metas[:shape.Meta])))
 		c.AwaitMounts()
+		c.Await("every block server has registered", time.Minute, func() bool {
+			fleet, err := control(c, arena.GetStatus, &wire.Empty{})
+			return err == nil && len(fleet.Servers) >= shape.Block
+		})
 		test(c)
 	})
 }

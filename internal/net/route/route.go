@@ -1,4 +1,6 @@
 // Package route finds the leader of a partition, and keeps calling until one answers.
+//
+// While calls wait, the router leaves one question with each metadata server, which answers as soon as it knows of a new leader.
 package route
 
 import (
@@ -42,6 +44,7 @@ type Router struct {
 	changed     chan struct{} // closed, and replaced, when leads change
 	next        int           // the next of servers to ask
 	asking      map[string]bool
+	digests     map[string]uint64 // of the last map that was learned from each server
 	refreshedAt time.Time
 	lastErr     error // why a server last failed to give its map
 }
@@ -49,7 +52,7 @@ type Router struct {
 // New returns a router that starts from the addresses of some metadata servers.
 func New(pool *wire.Pool, seeds []string) *Router {
 	return &Router{pool: pool, seeds: slices.Clone(seeds), servers: slices.Clone(seeds),
-		polling: make(chan struct{}, 1), changed: make(chan struct{}), asking: map[string]bool{}, retired: map[string]bool{}}
+		polling: make(chan struct{}, 1), changed: make(chan struct{}), asking: map[string]bool{}, digests: map[string]uint64{}, retired: map[string]bool{}}
 }
 
 // Call calls the method on p's leader. It tries again after transient failures
@@ -240,22 +243,30 @@ func (r *Router) refresh(pause time.Duration) {
 		r.next = (r.next + 1) % len(r.servers)
 		if addr := r.servers[r.next]; !r.asking[addr] {
 			r.asking[addr] = true
-			go r.ask(addr)
+			go r.ask(addr, r.digests[addr])
 		}
 	}
 }
 
-func (r *Router) ask(addr string) {
-	ctx, cancel := context.WithTimeout(context.Background(), refreshTimeout)
+// ask is answered at once unless known is the digest of the server's map.
+func (r *Router) ask(addr string, known uint64) {
+	ctx, cancel := context.WithTimeout(context.Background(), refreshTimeout+time.Duration(min(known, 1))*mapHold)
 	defer cancel()
-	m, err := GetMap.Call(ctx, r.pool.To(addr), &wire.Empty{})
-	if err == nil && r.believes(addr, m) {
+	var m *Map
+	var err error
+	if known == 0 {
+		m, err = GetMap.Call(ctx, r.pool.To(addr), &wire.Empty{})
+	} else {
+		m, err = AwaitMap.Call(ctx, r.pool.To(addr), &AwaitRequest{known})
+	}
+	if known = 0; err == nil && r.believes(addr, m) {
 		r.Learn(m)
+		known = m.digest()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.asking, addr)
-	r.lastErr = err
+	r.digests[addr], r.lastErr = known, err
 }
 
 // believes reports whether the map is of the cluster that the seeds belong to. A trial of a
@@ -302,6 +313,7 @@ func (r *Router) ForgetLeaders() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	clear(r.leads)
+	clear(r.digests)
 }
 
 // learnSite is called with mu held.

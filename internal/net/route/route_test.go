@@ -26,6 +26,7 @@ var (
 type group struct {
 	nodes  map[string]*simnet.Node
 	router *route.Router
+	own    map[string]*route.Router // each server's
 
 	mu      sync.Mutex
 	lead    route.Lead
@@ -43,7 +44,7 @@ type group struct {
 func inGroup(t *testing.T, seeds []string, test func(*testing.T, *group)) {
 	synctest.Test(t, func(t *testing.T) {
 		net := simnet.New()
-		g := &group{nodes: map[string]*simnet.Node{}}
+		g := &group{own: map[string]*route.Router{}, nodes: map[string]*simnet.Node{}}
 		for _, addr := range servers {
 			g.nodes[addr] = net.Node(addr, paddock.RoleServer)
 			g.serve(t, addr)
@@ -57,13 +58,21 @@ func inGroup(t *testing.T, seeds []string, test func(*testing.T, *group)) {
 
 func (g *group) serve(t *testing.T, addr string) {
 	server := wire.NewServer(g.nodes[addr])
-	route.GetMap.Handle(server, func(context.Context, *wire.Empty) (*route.Map, error) {
+	g.own[addr] = route.New(nil, nil)
+	server.Observe = func(method string, _ wire.Peer, _ time.Duration, _ error) {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if g.maps++; addr == g.foreign {
-			return &route.Map{Servers: servers, Leads: []route.Lead{{Addr: addr, Term: 100}}, Site: append([]string{"elsewhere"}, g.foreignSite...)}, nil
+		if method != whoLeads.Name {
+			g.maps++
 		}
-		return &route.Map{Servers: servers, Leads: []route.Lead{g.lead}, Site: []string{"here"}}, nil
+	}
+	g.own[addr].Serve(server, func() *route.Map {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if addr == g.foreign {
+			return &route.Map{Servers: servers, Leads: []route.Lead{{Addr: addr, Term: 100}}, Site: append([]string{"elsewhere"}, g.foreignSite...)}
+		}
+		return &route.Map{Servers: servers, Leads: []route.Lead{g.lead}, Site: []string{"here"}}
 	})
 	whoLeads.Handle(server, func(context.Context, *wire.Empty) (*route.Lead, error) {
 		g.mu.Lock()
@@ -88,6 +97,9 @@ func (g *group) elect(addr string, verdict error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.lead, g.verdict = route.Lead{Addr: addr, Term: g.lead.Term + 1}, verdict
+	for _, router := range g.own {
+		router.Learn(&route.Map{Leads: []route.Lead{g.lead}})
+	}
 }
 
 func (g *group) call(t *testing.T) (*route.Lead, error) {
@@ -119,6 +131,23 @@ func TestALeaderThatIsOnlySlowIsSeldomAskedAbout(t *testing.T) {
 		defer g.mu.Unlock()
 		if g.maps > 300 {
 			t.Errorf("the map was asked for %d times", g.maps)
+		}
+	})
+}
+
+func TestAWaitingCallIsToldOfANewLeaderAndDoesNotPoll(t *testing.T) {
+	inGroup(t, servers, func(t *testing.T, g *group) {
+		const outage = 10500 * time.Millisecond
+		g.elect("a", nil)
+		g.mustReach(t, "a")
+		defer g.nodes["a"].Pause()()
+		time.AfterFunc(outage, func() { g.elect("b", nil) })
+		began := time.Now()
+		g.mustReach(t, "b")
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if late := time.Since(began) - outage; g.maps > 20 || late > 10*time.Millisecond {
+			t.Errorf("the map was asked for %d times, and the call ended %v after the election", g.maps, late)
 		}
 	})
 }
