@@ -13,6 +13,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -108,7 +110,8 @@ func Run(ctx context.Context, cfg Config) error {
 	check.Start(check.Config{Store: s, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	populate.Serve(server, s)
 	// These are the bulk of a farm's load.
-	server.Ration(api.Lookup.ID, api.GetAttr.ID, api.Open.ID, api.Extents.ID, api.List.ID, api.GetXattr.ID, grant.Fetch.ID, grant.FetchShelf.ID,
+	limits := wire.Limits{Least: 2 * runtime.GOMAXPROCS(0), Each: 4, Most: math.MaxInt32, Span: 50 * time.Millisecond}
+	server.Ration(limits, api.Lookup.ID, api.GetAttr.ID, api.Open.ID, api.Extents.ID, api.List.ID, api.GetXattr.ID, grant.Fetch.ID, grant.FetchShelf.ID,
 		api.Make.ID, api.Link.ID, api.Remove.ID, api.Rename.ID, api.SetAttr.ID, api.SetXattr.ID, api.Publish.ID)
 	if cfg.Opened != nil {
 		cfg.Opened(s)

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"container/heap"
 	"runtime"
 	"sync"
 	"time"
@@ -8,114 +9,186 @@ import (
 	"github.com/paddockfs/paddock"
 )
 
-// A server that begins every call as it arrives makes all its work wait for a processor alike, renewals and Raft included.
-// So beyond a limit, the calls of *rationed* methods queue, and their connections take turns.
+// A server that begins every call as it arrives makes all its work wait alike, Raft, renewals and fences included.
+// So calls of *rationed* methods queue beyond a limit, and all others go ahead of them.
 //
-// Calls may also be under way because they wait for something else, even for a call in the queue.
-// So the limit holds only while processors are short, and even then the queue never stands still.
+// The limit follows the time that a goroutine spends in the runtime's queue: it falls while that is long, and rises while it is short.
+// The calls that wait are begun by start-time fair queueing, so the connection that has lately had least goes first.
 
 const (
-	rationPerProcessor = 256
-	// Each spareCheck, a server that has a processor to spare begins spareCalls more. One that has none begins a single call.
-	spareCheck = 2 * time.Millisecond
-	spareCalls = 64
+	// A call costs one unit, and another for each unitBytes of its request or its reply.
+	unitBytes = 32 << 10
+	// A connection that has had less than its share may save up savedUnits, which is enough for one small file's calls.
+	savedUnits = 16
+	// The limit is adjusted each checkPause, by whether a goroutine waits for longer than queueTarget.
+	checkPause  = 2 * time.Millisecond
+	queueTarget = time.Millisecond
 )
+
+// Limits say how many units of rationed calls a server may have under way.
+type Limits struct {
+	// The limit is at least Least, and Each more for every connection that has such calls, so that many mounts' changes still share a sync. It never passes Most.
+	Least, Each, Most int
+	// A call ceases to count after one to two Spans. It is probably waiting, and perhaps for a call in the queue.
+	Span time.Duration
+}
 
 // A ration limits the calls that are under way.
 type ration struct {
-	limit int
-	// awaitCheck waits for the next check, and reports whether there is a processor to spare.
+	// awaitCheck waits for the next check, and reports whether processors are short.
 	awaitCheck func() bool
 
-	mu       sync.Mutex
-	methods  map[uint16]bool
-	underWay int
-	// waiting has each connection's calls, the oldest first, and turns the connections that have any, the next first.
-	waiting  map[*link][]chan struct{}
-	turns    []*link
+	mu sync.Mutex
+	Limits
+	limit int // unless the floor is greater
+	// callers counts the connections that have calls under way or waiting.
+	callers int
+	// recent has the units under way that began in this span, and older those of the last.
+	recent, older int
+	span          uint64
+	spanBegan     time.Time
+	// served is the greatest start of a call that has begun.
+	served   int64
+	waiting  tickets
 	checking bool
 }
 
-func newRation() *ration {
-	return &ration{limit: rationPerProcessor * runtime.GOMAXPROCS(0), awaitCheck: wakesOnTime,
-		methods: map[uint16]bool{}, waiting: map[*link][]chan struct{}{}}
+// A share is one connection's account. The ration's lock guards it.
+type share struct {
+	// next is the start of its next call, in units on the ration's clock.
+	next  int64
+	calls int
 }
 
-func wakesOnTime() bool {
+// A ticket is a rationed call.
+type ticket struct {
+	from  *share
+	start int64
+	units int
+	span  uint64
+	turn  chan struct{} // nil unless it has had to wait
+}
+
+func newRation() *ration { return &ration{awaitCheck: awaitCheck} }
+
+func awaitCheck() bool {
+	time.Sleep(checkPause)
 	began := time.Now()
-	time.Sleep(spareCheck)
-	runtime.Gosched() // a goroutine that a timer wakes goes ahead of the others
-	return time.Since(began) < 2*spareCheck
+	runtime.Gosched()
+	return time.Since(began) > queueTarget
 }
 
 // Ration makes the methods' calls give way to all others while the server is overloaded. Those of other servers never do.
-func (s *Server) Ration(ids ...uint16) {
+// The methods must have their handlers already.
+func (s *Server) Ration(limits Limits, ids ...uint16) {
 	s.ration.mu.Lock()
-	defer s.ration.mu.Unlock()
-	for _, id := range ids {
-		s.ration.methods[id] = true
-	}
+	s.ration.Limits = limits
+	s.ration.mu.Unlock()
+	s.changeMethods(func(methods map[uint16]method) {
+		for _, id := range ids {
+			m := methods[id]
+			m.rationed = true
+			methods[id] = m
+		}
+	})
 }
 
-// begin waits for the call's turn, and reports whether it needed one. If so, end must follow.
-func (r *ration) begin(from *link, caller Peer, method uint16) bool {
-	if caller.Role == paddock.RoleServer {
-		return false
-	}
+func (m method) isRationedFor(caller Peer) bool {
+	return m.rationed && caller.Role != paddock.RoleServer
+}
+
+// begin waits for the call's turn. End must follow.
+func (r *ration) begin(from *share, requestBytes int) *ticket {
+	t := &ticket{from: from, units: 1 + requestBytes/unitBytes}
 	r.mu.Lock()
-	switch {
-	case !r.methods[method]:
-		r.mu.Unlock()
-		return false
-	case r.underWay < r.limit:
-		r.underWay++
-		r.mu.Unlock()
-		return true
+	t.start = max(from.next, r.served-savedUnits)
+	from.next = t.start + int64(t.units)
+	if from.calls++; from.calls == 1 {
+		r.callers++
 	}
-	turn := make(chan struct{})
-	if r.waiting[from] = append(r.waiting[from], turn); len(r.waiting[from]) == 1 {
-		r.turns = append(r.turns, from)
+	if len(r.waiting) == 0 && r.hasRoom() {
+		r.count(t)
+	} else {
+		t.turn = make(chan struct{})
+		heap.Push(&r.waiting, t)
+		r.letIn()
 	}
-	if !r.checking {
-		r.checking = true
+	if !r.checking && r.isBusy() {
+		r.checking, r.spanBegan = true, time.Now()
 		go r.check()
 	}
 	r.mu.Unlock()
-	<-turn
-	return true
+	if t.turn != nil {
+		<-t.turn
+	}
+	return t
 }
 
-func (r *ration) end() {
+func (r *ration) end(t *ticket, replyBytes int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.underWay--; r.underWay < r.limit {
-		r.letIn(1)
+	t.from.next += int64(replyBytes / unitBytes)
+	if t.from.calls--; t.from.calls == 0 {
+		r.callers--
+	}
+	switch t.span {
+	case r.span:
+		r.recent -= t.units
+	case r.span - 1:
+		r.older -= t.units
+	}
+	r.letIn()
+}
+
+func (r *ration) isBusy() bool { return r.recent+r.older >= r.floor() }
+
+func (r *ration) floor() int { return min(r.Least+r.Each*r.callers, r.Most) }
+
+func (r *ration) hasRoom() bool { return r.recent+r.older < max(r.limit, r.floor()) }
+
+func (r *ration) count(t *ticket) {
+	t.span, r.served, r.recent = r.span, max(r.served, t.start), r.recent+t.units
+}
+
+func (r *ration) letIn() {
+	for len(r.waiting) > 0 && r.hasRoom() {
+		t := heap.Pop(&r.waiting).(*ticket)
+		r.count(t)
+		close(t.turn)
 	}
 }
 
+// check runs only while the floor could bind, so a server at ease has no timer.
 func (r *ration) check() {
 	for more := true; more; {
-		calls := 1
-		if r.awaitCheck() {
-			calls = spareCalls
-		}
+		isShort := r.awaitCheck()
 		r.mu.Lock()
-		r.letIn(calls)
-		more = len(r.turns) > 0
+		if time.Since(r.spanBegan) >= r.Span {
+			r.span, r.spanBegan, r.recent, r.older = r.span+1, time.Now(), 0, r.recent
+		}
+		if isShort {
+			r.limit = min(r.limit, r.recent+r.older) * 7 / 8
+		} else if len(r.waiting) > 0 {
+			r.limit = min(max(r.limit, r.floor())*9/8+1, r.Most)
+		}
+		r.letIn()
+		more = r.isBusy()
 		r.checking = more
 		r.mu.Unlock()
 	}
 }
 
-func (r *ration) letIn(calls int) {
-	for ; calls > 0 && len(r.turns) > 0; calls-- {
-		next := r.turns[0]
-		close(r.waiting[next][0])
-		r.underWay++
-		if r.turns, r.waiting[next] = r.turns[1:], r.waiting[next][1:]; len(r.waiting[next]) > 0 {
-			r.turns = append(r.turns, next)
-		} else {
-			delete(r.waiting, next)
-		}
-	}
+// tickets is a heap, with the least start first.
+type tickets []*ticket
+
+func (ts tickets) Len() int           { return len(ts) }
+func (ts tickets) Less(i, j int) bool { return ts[i].start < ts[j].start }
+func (ts tickets) Swap(i, j int)      { ts[i], ts[j] = ts[j], ts[i] }
+func (ts *tickets) Push(t any)        { *ts = append(*ts, t.(*ticket)) }
+
+func (ts *tickets) Pop() any {
+	last := len(*ts) - 1
+	t := (*ts)[last]
+	(*ts)[last], *ts = nil, (*ts)[:last]
+	return t
 }

@@ -1,45 +1,145 @@
 package wire
 
 import (
-	"sync/atomic"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/paddockfs/paddock"
 )
 
-func TestCallsBeyondTheRationTakeTurnsUntilThereIsAProcessorToSpare(t *testing.T) {
+// A rationTest decides when calls end, and what each check finds.
+type rationTest struct {
+	*ration
+	isShort chan bool
+	mu      sync.Mutex
+	begun   []*ticket
+}
+
+func withRation(t *testing.T, limits Limits, test func(*testing.T, *rationTest)) {
 	synctest.Test(t, func(t *testing.T) {
-		const rationed, urgent, flood = 1, 2, 40
-		r, spare := newRation(), make(chan bool)
-		r.limit, r.methods[rationed], r.awaitCheck = 4, true, func() bool { return <-spare }
-		mount, greedy, modest := Peer{Role: paddock.RoleMount}, &link{}, &link{}
-		begun := map[*link]*atomic.Int32{greedy: {}, modest: {}}
-		call := func(from *link) {
-			r.begin(from, mount, rationed)
-			begun[from].Add(1)
+		r := &rationTest{ration: newRation(), isShort: make(chan bool)}
+		r.Limits, r.awaitCheck = limits, func() bool { return <-r.isShort }
+		test(t, r)
+		for len(r.begun) > 0 {
+			r.endOldest()
 		}
-		expect := func(ofGreedy, ofModest int32) {
-			t.Helper()
-			if synctest.Wait(); begun[greedy].Load() != ofGreedy || begun[modest].Load() != ofModest {
-				t.Errorf("%d and %d calls have begun, and not %d and %d", begun[greedy].Load(), begun[modest].Load(), ofGreedy, ofModest)
+		close(r.isShort)
+	})
+}
+
+func (r *rationTest) call(from *share, calls, bytes int) {
+	for range calls {
+		go func() {
+			turn := r.begin(from, bytes)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.begun = append(r.begun, turn)
+		}()
+	}
+	synctest.Wait()
+}
+
+func (r *rationTest) endOldest() *share {
+	r.mu.Lock()
+	oldest := r.begun[0]
+	r.begun = r.begun[1:]
+	r.mu.Unlock()
+	r.end(oldest, 0)
+	synctest.Wait()
+	return oldest.from
+}
+
+// afterChecks returns how many calls are then under way.
+func (r *rationTest) afterChecks(checks int, isShort bool) int {
+	for range checks {
+		r.isShort <- isShort
+		synctest.Wait()
+	}
+	return len(r.begun)
+}
+
+func TestAModestConnectionGoesAheadOfAllThatFlood(t *testing.T) {
+	withRation(t, Limits{1, 0, 1, time.Hour}, func(t *testing.T, r *rationTest) {
+		for range 50 {
+			r.call(new(share), 4*savedUnits, 0)
+		}
+		for range 50 * 2 * savedUnits {
+			r.endOldest()
+		}
+		modest := new(share)
+		for range savedUnits / 2 {
+			if r.call(modest, 1, 0); r.endOldest() == modest || r.begun[0].from != modest {
+				t.Fatal("a call of the modest connection was not the next to begin")
+			}
+			r.endOldest()
+		}
+	})
+}
+
+func TestConnectionsThatFloodGetEqualSharesOfBytes(t *testing.T) {
+	withRation(t, Limits{1, 0, 1, time.Hour}, func(t *testing.T, r *rationTest) {
+		small, large, served := new(share), new(share), map[*share]int{}
+		r.call(small, 1000, 0)
+		r.call(large, 1000, 9*unitBytes)
+		for range 550 {
+			served[r.endOldest()]++
+		}
+		if served[large] < 48 || served[large] > 53 {
+			t.Errorf("%d small calls were served, and %d that cost ten times as much", served[small], served[large])
+		}
+	})
+}
+
+func TestTheLimitFollowsTheWaitForAProcessor(t *testing.T) {
+	withRation(t, Limits{4, 0, 40, time.Hour}, func(t *testing.T, r *rationTest) {
+		r.call(new(share), 200, 0)
+		if underWay := r.afterChecks(10, true); underWay != 4 {
+			t.Errorf("%d calls are under way while processors are short", underWay)
+		}
+		if underWay := r.afterChecks(40, false); underWay != 40 {
+			t.Errorf("%d calls are under way while there is a processor to spare", underWay)
+		}
+		r.afterChecks(40, true)
+		for range 50 {
+			r.endOldest()
+		}
+		if len(r.begun) != 4 {
+			t.Errorf("%d calls are under way once processors are short again", len(r.begun))
+		}
+	})
+}
+
+func TestEachConnectionAddsToTheLeastLimit(t *testing.T) {
+	withRation(t, Limits{4, 2, 40, time.Hour}, func(t *testing.T, r *rationTest) {
+		for connections := 1; connections < 30; connections++ {
+			if r.call(new(share), 10, 0); r.afterChecks(1, true) != min(4+2*connections, 40) {
+				t.Fatalf("%d connections have %d calls under way", connections, len(r.begun))
 			}
 		}
-		for range flood {
-			go call(greedy)
-		}
-		expect(4, 0)
-		go call(modest)
-		expect(4, 0)
-		if r.begin(greedy, mount, urgent) || r.begin(greedy, Peer{Role: paddock.RoleServer}, rationed) {
-			t.Error("a call that never queues was rationed")
-		}
-		r.end()
-		r.end()
-		expect(5, 1)
-		spare <- false
-		expect(6, 1)
-		spare <- true
-		expect(flood, 1)
 	})
+}
+
+func TestCallsThatWaitForSomethingElseHoldUpTheQueueOnlyBriefly(t *testing.T) {
+	withRation(t, Limits{4, 0, 4, time.Second}, func(t *testing.T, r *rationTest) {
+		r.call(new(share), 20, 0)
+		for _, want := range []int{4, 8, 8, 12} {
+			time.Sleep(time.Second)
+			if underWay := r.afterChecks(1, true); underWay != want {
+				t.Errorf("%d calls have begun, and not %d", underWay, want)
+			}
+		}
+	})
+}
+
+func TestOnlyTheChosenMethodsQueueAndNeverForAServer(t *testing.T) {
+	s := NewServer(nil)
+	s.register(1, method{})
+	s.register(2, method{})
+	s.Ration(Limits{1, 0, 1, time.Second}, 1)
+	methods, mount := *s.methods.Load(), Peer{Role: paddock.RoleMount}
+	if !methods[1].isRationedFor(mount) || methods[2].isRationedFor(mount) || methods[1].isRationedFor(Peer{Role: paddock.RoleServer}) {
+		t.Error("the wrong calls are rationed")
+	}
 }

@@ -34,6 +34,7 @@ type method struct {
 	run      func(context.Context, []byte) (Message, error)
 	buffered bool // its request
 	bulky    bool // its reply is buffered
+	rationed bool
 }
 
 // A Server answers calls. Methods may be added while it runs; until then their callers are told ErrBusy.
@@ -65,13 +66,19 @@ func NewServer(network Network) *Server {
 }
 
 func (s *Server) register(id uint16, m method) {
+	s.changeMethods(func(methods map[uint16]method) {
+		if other, taken := methods[id]; taken {
+			panic(fmt.Sprintf("wire: %s and %s share the id %d", other.Name, m.Name, id))
+		}
+		methods[id] = m
+	})
+}
+
+func (s *Server) changeMethods(change func(map[uint16]method)) {
 	s.registering.Lock()
 	defer s.registering.Unlock()
 	methods := maps.Clone(*s.methods.Load())
-	if other, taken := methods[id]; taken {
-		panic(fmt.Sprintf("wire: %s and %s share the id %d", other.Name, m.Name, id))
-	}
-	methods[id] = m
+	change(methods)
 	s.methods.Store(&methods)
 }
 
@@ -157,7 +164,8 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 
 // answer runs a call, and queues its reply.
 func (s *Server) answer(ctx context.Context, l *link, calls *underWay, h header, body payload) {
-	if (*s.methods.Load())[h.method].bulky {
+	m := (*s.methods.Load())[h.method]
+	if m.bulky {
 		select {
 		case calls.bulkReplies <- struct{}{}:
 			defer func() { <-calls.bulkReplies }()
@@ -167,11 +175,25 @@ func (s *Server) answer(ctx context.Context, l *link, calls *underWay, h header,
 			return
 		}
 	}
-	if s.ration.begin(l, PeerOf(ctx), h.method) {
-		defer s.ration.end()
+	var message Message
+	var err error
+	if peer := PeerOf(ctx); m.isRationedFor(peer) {
+		message, err = s.runInTurn(ctx, peer, &calls.share, h.method, body)
+	} else {
+		message, err = s.run(ctx, peer, h.method, body)
 	}
-	message, err := s.run(ctx, PeerOf(ctx), h.method, body)
 	queueReply(l, h, message, err)
+}
+
+// runInTurn does not begin a call that was given up while it waited.
+func (s *Server) runInTurn(ctx context.Context, peer Peer, from *share, id uint16, body payload) (reply Message, _ error) {
+	t := s.ration.begin(from, len(body.bytes))
+	defer func() { s.ration.end(t, sizeOf(reply)) }()
+	if t.turn != nil && ctx.Err() != nil {
+		body.buffer.Free()
+		return nil, paddock.ErrBusy
+	}
+	return s.run(ctx, peer, id, body)
 }
 
 func (s *Server) allows(peer Peer, id uint16) bool {

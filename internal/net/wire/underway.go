@@ -32,6 +32,7 @@ type underWay struct {
 	total    load
 	byMethod map[uint16]load
 	cancels  map[uint32]context.CancelFunc // by call number
+	share    share
 	// bulkReplies holds a value for each call that may have a reply of file data in memory.
 	bulkReplies chan struct{}
 }
