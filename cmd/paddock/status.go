@@ -13,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock/internal/meta/check"
 	"github.com/paddockfs/paddock/internal/net/credential"
 	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/speed"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -56,7 +57,10 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			status.AwaitsAuthority = revocations.BarsMounts()
 			trash := make(chan *trashStatus, 1)
 			go func() { trash <- console.trash(inTime) }()
+			speeds := make(chan []*speed.Reading, 1)
+			go func() { speeds <- console.askSpeeds(inTime, status.Servers) }()
 			console.askVersions(inTime, status)
+			status.noteSlowServers(<-speeds)
 			status.FoundLoss, status.Backup = <-foundLoss, <-openBackup
 			status.Trash = <-trash
 			status.adviseOnTrash()
@@ -103,6 +107,11 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 	}
 	for _, problem := range s.Problems {
 		fmt.Fprintln(w, "!", problem)
+	}
+	for _, server := range s.Servers {
+		if server.Slow != "" {
+			fmt.Fprintf(w, "Note: %s is slow beside the others: %s. Work goes round it where it can.\n", server.Name, server.Slow)
+		}
 	}
 	if limit := s.lossLimit(); limit != "" {
 		fmt.Fprintln(w, "Note:", limit)

@@ -111,6 +111,8 @@ type serverStatus struct {
 	Hung bool `json:"hung,omitempty"`
 	// NoteHung is the same for the storage of its note.
 	NoteHung bool `json:"note_hung,omitempty"`
+	// Slow says why a server is slow beside the others of its kind, if it is. Only "paddock status" asks.
+	Slow string `json:"slow,omitempty"`
 	// Awaits names the witnesses that keep a metadata server's start, or its changes, waiting.
 	Awaits     []string `json:"awaits,omitempty"`
 	standingBy bool

@@ -26,6 +26,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/speed"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -137,6 +138,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	s.witness.HoldsNothing = func() bool { return len(s.volume.arenas()) == 0 }
 	var background sync.WaitGroup
+	meter := speed.NewMeter(w, s.metrics.syncSeconds)
+	background.Go(func() { meter.Run(ctx, nil) })
 	var refusal error
 	background.Go(func() {
 		refusal = s.stayRegistered(ctx, config)
@@ -195,6 +198,8 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 	GetPin.Handle(w, s.getPin)
 	Revert.Handle(w, s.revert)
 	VerifyPinned.Handle(w, s.verifyPinned)
+	// At most 32 MiB of writes share a sync, so one mount's frames hold up the small files of the others for little.
+	w.Ration(wire.Limits{Least: 64, Each: 4, Most: 1024, Span: time.Second}, Write.ID, Read.ID)
 	return w
 }
 

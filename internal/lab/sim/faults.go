@@ -24,6 +24,8 @@ func faults() []func(*strike) {
 		(*strike).ambush,
 		(*strike).interruptFence,
 		(*strike).flap,
+		(*strike).stutter,
+		(*strike).flood,
 		(*strike).stallDisk,
 		(*strike).slowDisk,
 		(*strike).fillDisks,

@@ -26,6 +26,8 @@ func kinds() []kind {
 		{name: "cut", weight: 3, inject: (*fault).cut, lacks: lacksFirewall},
 		{name: "loss", weight: 2, inject: (*fault).loss, lacks: lacksFirewall},
 		{name: "flap", weight: 2, inject: (*fault).flap},
+		{name: "stutter", weight: 2, inject: (*fault).stutter},
+		{name: "overload", weight: 2, inject: (*fault).overload},
 		{name: loseMount, weight: 2, inject: (*fault).loseMount},
 		{name: "clock", weight: 2, inject: (*fault).jumpClock, lacks: lacksClock},
 		{name: "mid-commit", weight: 3, inject: (*fault).midCommit, lacks: lacksPartitions, driven: true},
@@ -130,6 +132,28 @@ func (f *fault) flap() {
 		comeBack()
 		wait.For(f.ctx, between(f.random, 0, time.Second))
 	}
+}
+
+// stutter lets a server work only now and then, as on a host that is busy with something else.
+func (f *fault) stutter() {
+	const period = 250 * time.Millisecond
+	n, paused, length := pick(f.random, f.servers()), pick(f.random, []time.Duration{period / 5, period * 4 / 5}), f.length()
+	defer f.seize(n)()
+	defer f.announce(nil, "%s for %v of each %v, for %v", n.Name, paused, period, length)()
+	for range 1 + length/period {
+		n.life.Signal(syscall.SIGSTOP)
+		wait.For(f.ctx, paused)
+		n.life.Signal(syscall.SIGCONT)
+		wait.For(f.ctx, period-paused)
+	}
+}
+
+// overload has a few more clients make files as fast as they can, with more calls at once than a server begins. It excuses nobody.
+func (f *fault) overload() {
+	clients, length := 2+f.random.IntN(3), between(f.random, time.Second, 3*time.Second).Round(time.Millisecond)
+	defer f.announce(nil, "by %d clients for %v", clients, length)()
+	f.benchBeside(f.ctx, "the overload", length, "hotdir", "--clients", fmt.Sprint(clients), "--writers", "128", "--bytes", "1000",
+		"--seed", fmt.Sprint(1+f.random.Uint32()/2))
 }
 
 func lacksClock(*torture) string {

@@ -14,7 +14,7 @@
 //	a read        raft_confirm.go
 //	an election   peers.go, raft_election.go
 //	a wrong row   compare.go, compare_hash.go
-//	a move        steer.go, snapshot.go, slot.go
+//	a move        steer.go, balance.go, snapshot.go, slot.go
 //	an old disk   disk_mark.go, disk_empty.go, disk_highwater.go, disk_gap.go, disk_attest.go, disk_wary.go, disk_lastcopy.go
 //	a backup      backup_cut.go, backup_backups.go, copies.go, parked.go, backup_revert.go
 //	a command     survey.go, orders.go, format.go, backup_restore.go, backup_salvage.go
@@ -40,6 +40,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/speed"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/disk"
@@ -106,6 +107,7 @@ type Host struct {
 	ledger      disk.HotFile
 	panel       *witness.Panel
 	metrics     *metrics
+	meter       *speed.Meter
 	node        atomic.Pointer[node]
 	salvaging   atomic.Bool
 	// sealed is the last backup that this process wrote a manifest for.
@@ -260,9 +262,8 @@ func (h *Host) Run(ctx context.Context) error {
 
 func (h *Host) handle() {
 	h.handleBackups()
-	route.GetMap.Handle(h.Server, func(context.Context, *wire.Empty) (*route.Map, error) {
-		return h.node.Load().routes.Load(), nil
-	})
+	h.handleLoads()
+	h.Router.Serve(h.Server, func() *route.Map { return h.node.Load().routes.Load() })
 	witness.Confront.Handle(h.Server, h.confront)
 	deliver.Handle(h.Server, func(_ context.Context, e *envelope) (*wire.Empty, error) {
 		n := h.node.Load()

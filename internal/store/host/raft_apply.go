@@ -105,6 +105,7 @@ func (g *group) apply(ctx context.Context) {
 			return
 		}
 		jobs = g.applyJobs.take(jobs)
+		g.countLoad(jobs)
 		err := errors.Join(g.noticeMarker(ctx, jobs), g.noticeCut(jobs))
 		if err == nil {
 			g.applierSteps.Add(1)

@@ -72,6 +72,7 @@ type node struct {
 	// waived means that an operator has vouched, and the witnesses have not answered since.
 	waived atomic.Bool
 	seats
+	balance
 	// written is rung when the log has grown.
 	written wait.Bell
 	notekeeping
@@ -132,7 +133,7 @@ func newNode(h *Host, d *disk.Disk, behind bool, o *order) (*node, error) {
 		Host: h, disk: d, behind: behind, order: o, patience: electionTimeout, stopped: make(chan struct{}),
 		inbox: newMailbox[func()](), syncs: make(chan []logWrite, 1),
 		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), written: wait.NewBell(), sending: make(chan struct{}, 2),
-		slots: make([]slot, partitions), replace: wait.NewBell(), wantsRoom: wait.NewBell(), marked: make(chan struct{}),
+		balance: newBalance(partitions), slots: make([]slot, partitions), replace: wait.NewBell(), wantsRoom: wait.NewBell(), marked: make(chan struct{}),
 	}
 	n.unnoted, n.noted, n.reseat, n.raises = wait.NewBell(), wait.NewBell(), wait.NewBell(), make(chan chan uint64)
 	n.attestRounds, n.attested = make(chan attestRound, 1), make([]holding, partitions)
@@ -172,6 +173,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 	n.workers.Go(n.attest)
 	n.workers.Go(n.watchStrain)
+	n.workers.Go(n.watchSpeed)
 	n.work(n.keepSeats)
 	n.work(n.watchSpace)
 	n.work(n.makeRoom)

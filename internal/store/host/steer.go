@@ -113,17 +113,16 @@ func (g *group) dismiss(fit func(uint64) bool) bool {
 	return true
 }
 
-// considerHandingOver gives the lead to the placement's first choice once that is
-// to be trusted, or to anyone who is well if this server is not.
+// considerHandingOver gives the lead to a server that would do better, once that is to be trusted, or to anyone who is well if this one is not.
 func (g *group) considerHandingOver(fit func(uint64) bool) {
 	n := g.node
-	for rank, server := range n.roster.Placement[g.partition] {
+	for _, server := range n.roster.Placement[g.partition] {
 		peer, replica := n.peer(server), n.heldBy(server, g.partition)
 		if peer == nil || !fit(replica) || !slices.Contains(g.members().Voters, replica) {
 			continue
 		}
-		if n.isUnwell() && peer.wellSince != 0 || rank == 0 && peer.isTrusted(n.now) && g.isGoodTimeToBalance() {
-			n.handedOverAt = n.now
+		if n.isUnwell() && peer.wellSince != 0 || peer.isTrusted(n.now) && n.isBetterLedBy(g.partition, server) && g.isGoodTimeToBalance() {
+			n.noteMove(g.partition, server)
 			g.handLeadTo(replica)
 			return
 		}

@@ -1,0 +1,115 @@
+// Package speed measures how promptly a server's machine works, and judges whether that is slow beside its peers'.
+package speed
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+const (
+	// A reading covers this many seconds, so a delay shows in its median after three.
+	seconds = 5
+	// Stalls are sampled by timers of about samplePause. One that is less than leastStall late is on time.
+	samplePause, leastStall = 40 * time.Millisecond, 5 * time.Millisecond
+	// A server is slow if its median is slowFactor times what most others had in their worst second, and is long enough to matter.
+	slowFactor          = 4
+	slowStall, slowSync = 2 * time.Millisecond, 20 * time.Millisecond
+)
+
+// WhySlow returns "" unless the reading stands out from the others. If most are slow, none is.
+func (r Reading) WhySlow(others []Reading) string {
+	var stalls, syncs []time.Duration
+	for _, other := range others {
+		if stalls = append(stalls, other.Stall.Worst); other.Sync.Worst > 0 {
+			syncs = append(syncs, other.Sync.Worst)
+		}
+	}
+	switch {
+	case r.Stall.standsOut(slowStall, stalls):
+		return fmt.Sprintf("its process waits %v on average for its machine to run it", r.Stall.Median.Round(time.Millisecond))
+	case r.Sync.standsOut(slowSync, syncs):
+		return fmt.Sprintf("its disk takes %v to sync", r.Sync.Median.Round(time.Millisecond))
+	}
+	return ""
+}
+
+func (d Delay) standsOut(least time.Duration, others []time.Duration) bool {
+	return len(others) > 0 && d.Median >= max(least, slowFactor*slices.Sorted(slices.Values(others))[len(others)/2])
+}
+
+// A Meter takes a server's readings.
+type Meter struct {
+	syncSeconds prometheus.Histogram
+	reading     atomic.Pointer[Reading]
+}
+
+// NewMeter returns a meter that answers Get, and times the disk by the server's histogram of syncs.
+func NewMeter(server *wire.Server, syncSeconds prometheus.Histogram) *Meter {
+	m := &Meter{syncSeconds: syncSeconds}
+	m.reading.Store(&Reading{})
+	Get.Handle(server, func(context.Context, *wire.Empty) (*Reading, error) { return m.reading.Load(), nil })
+	return m
+}
+
+// Run takes a reading about once a second until ctx ends, and passes each to then, if that is not nil.
+func (m *Meter) Run(ctx context.Context, then func(Reading)) {
+	var stalls, syncs [seconds]time.Duration
+	for i := 0; ; i = (i + 1) % seconds {
+		timeBefore, countBefore := m.syncs()
+		if stalls[i] = sampleStalls(ctx); ctx.Err() != nil {
+			return
+		}
+		took, count := m.syncs()
+		syncs[i] = (took - timeBefore) / time.Duration(max(count-countBefore, 1))
+		reading := Reading{delayOf(stalls), delayOf(syncs)}
+		if m.reading.Store(&reading); then != nil {
+			then(reading)
+		}
+	}
+}
+
+func delayOf(means [seconds]time.Duration) Delay {
+	slices.Sort(means[:])
+	return Delay{means[seconds/2], means[seconds-1]}
+}
+
+func (m *Meter) syncs() (took time.Duration, count uint64) {
+	var metric dto.Metric
+	_ = m.syncSeconds.Write(&metric) // a histogram's never fails
+	return time.Duration(metric.GetHistogram().GetSampleSum() * float64(time.Second)), metric.GetHistogram().GetSampleCount()
+}
+
+// sampleStalls returns how late timers are, on average, for a second. They fire at random, so that no regular pause falls between them.
+// It returns zero if the process's own work could be the cause, since that would follow its leads to any other machine.
+func sampleStalls(ctx context.Context) time.Duration {
+	var stalled, samples time.Duration
+	began, spent := time.Now(), cpuTime()
+	for ; time.Since(began) < time.Second && ctx.Err() == nil; samples++ {
+		due := time.Now().Add(samplePause/2 + rand.N(samplePause))
+		if wait.Until(ctx, due); time.Since(due) >= leastStall {
+			stalled += time.Since(due)
+		}
+	}
+	if 2*(cpuTime()-spent) > time.Duration(runtime.NumCPU())*time.Since(began) {
+		return 0
+	}
+	return stalled / max(samples, 1)
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
