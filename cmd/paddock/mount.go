@@ -95,6 +95,9 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 		return err
 	}
 	go m.network.Keep(ctx, m.config.MetaAddrs(), mountComparePeriod)
+	if m.metrics != nil {
+		m.metrics.MustRegister(mount.Metrics()...)
+	}
 	err = mount.Run(ctx, c, mount.Config{Mountpoint: m.mountpoint, Source: m.source, Options: m.options, Ready: m.mounted, Log: m.log})
 	farewell, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewellTimeout)
 	defer cancel()

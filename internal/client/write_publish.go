@@ -36,6 +36,7 @@ func (d *draft) flush(ctx context.Context) error {
 // await runs a publication and waits for it. The publication goes on if ctx
 // ends: the writes are not only those of the process that has given up.
 func (d *draft) await(ctx context.Context, publication func() error) error {
+	defer wait.Begin(ctx, "publication").End()
 	d.waiters.Add(1)
 	defer d.waiters.Add(-1)
 	done := make(chan error, 1)

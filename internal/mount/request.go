@@ -20,6 +20,7 @@ const stale = fuse.Status(syscall.ESTALE)
 // A request is one call from the kernel, while it is being served.
 type request struct {
 	ctx    *signalWatch
+	header *fuse.InHeader
 	inode  paddock.Inode
 	caller client.Caller
 	fs     *filesystem
@@ -36,6 +37,7 @@ func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) 
 	ctx := &signalWatch{caller: caller, record: proc.Caller{Thread: caller, Files: fs.threads}, interrupted: interrupted, began: time.Now()}
 	return request{
 		ctx:    ctx,
+		header: header,
 		inode:  fs.nodes.Inode(header.NodeId),
 		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: ctx.record.Groups, UserNamespace: ctx.record.UserNamespace, Thread: header.Pid, Within: caller.Within},
 		fs:     fs,

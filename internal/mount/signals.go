@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -28,7 +29,8 @@ const (
 // timer or channel until somebody asks for Done. It must not be used after stop.
 type signalWatch struct {
 	caller      proc.Thread
-	record      proc.Caller // here, to share its allocation
+	record      proc.Caller // this and the next are here to share an allocation
+	ledger      wait.Ledger
 	interrupted <-chan struct{}
 	began       time.Time
 	// savesWrites marks a write or a close. A process that nobody has told to
@@ -57,8 +59,11 @@ func (w *signalWatch) Err() error { return w.current().Err() }
 
 // Value lets package context find the armed context, and tie children to it without a goroutine.
 func (w *signalWatch) Value(key any) any {
-	if key == (callerKey{}) {
+	switch key.(type) {
+	case callerKey:
 		return w.caller
+	case wait.LedgerKey:
+		return &w.ledger
 	}
 	return w.current().Value(key)
 }

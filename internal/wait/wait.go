@@ -1,4 +1,4 @@
-// Package wait has the two ways in which a background loop waits: for a time, and for news.
+// Package wait has the two ways in which a background loop waits: for a time, and for news. A Ledger says what a call has waited for.
 package wait
 
 import (
@@ -9,6 +9,7 @@ import (
 // For returns after d, or sooner if ctx ends, and reports whether ctx is still alive.
 func For(ctx context.Context, d time.Duration) bool {
 	if d > 0 {
+		defer Begin(ctx, "pause").End()
 		select {
 		case <-time.After(d):
 		case <-ctx.Done():

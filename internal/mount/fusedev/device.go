@@ -88,6 +88,8 @@ type large [largeBytes]byte
 type Device struct {
 	// Overdue is how long a reply may take to reach the kernel before its timeouts are revoked.
 	Overdue time.Duration
+	// Slow is kept by the filesystem, which knows what its requests wait for.
+	Slow SlowLog
 	// NoSyncs says why the kernel will not tell of syncfs(2) and sync(2), or is nil if it will.
 	NoSyncs error
 	// Admit, if not nil, is asked about each request that names process 0. A failure is the request's answer.
@@ -105,12 +107,11 @@ type Device struct {
 	keptLarges chan *large
 	larges     sync.Pool
 
-	work    chan request
+	work    chan *held
 	idle    atomic.Int32
 	workers sync.WaitGroup
 
-	inHand     inHand
-	writeBacks inHand // which numbers every request alike
+	inHand inHand
 
 	guard    guard
 	tripwire *tripwire // may be nil
@@ -127,6 +128,7 @@ type request struct {
 	frame    []byte
 	borrowed *large // what frame lies in, if it is large
 	serial   uint64 // its number in inHand
+	read     time.Time
 }
 
 func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&r.frame[0])) }
@@ -144,7 +146,7 @@ func MountDisk(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOpti
 }
 
 func mount(d *Device, mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
-	d.protocol, d.work = fuse.NewProtocolServer(unescaping{fs}, options), make(chan request)
+	d.protocol, d.work = fuse.NewProtocolServer(unescaping{fs}, options), make(chan *held)
 	d.stopped = make(chan struct{})
 	fd, err := d.attach(mountpoint, options)
 	if err != nil {
@@ -174,7 +176,7 @@ func (d *Device) greet(fd int) error {
 	}
 	greeting := (*fuse.InitIn)(unsafe.Pointer(buffer))
 	d.offered, d.minor = greeting.Flags64(), greeting.Minor
-	d.answer(request{frame: buffer[:n], borrowed: buffer}, make([]byte, smallBytes))
+	d.answer(request{frame: buffer[:n], read: time.Now()}, make([]byte, smallBytes))
 	return nil
 }
 
@@ -242,24 +244,30 @@ func (d *Device) dispatch(r request) {
 		d.retrievals.deliver(r)
 		return
 	}
-	r.serial = d.inHand.add(r.header(), d.isPlainRead(r))
-	d.writeBacks.add(r.header(), !r.isWriteBack())
+	if !d.reservesName {
+		escapeReservedName(r)
+	}
+	r.read = time.Now()
+	h := &held{request: r}
+	d.inHand.add(h)
 	select {
-	case d.work <- r:
+	case d.work <- h:
 	default:
-		d.workers.Go(func() { d.answerFrom(r) })
+		d.workers.Go(func() { d.answerFrom(h) })
 	}
 }
 
 // answerFrom is a worker. It ends if it would be one idle worker too many.
-func (d *Device) answerFrom(r request) {
+func (d *Device) answerFrom(h *held) {
 	scratch := make([]byte, smallBytes)
 	for more := true; more; {
-		d.answer(r, scratch)
-		d.inHand.remove(r.serial)
-		d.writeBacks.remove(r.serial)
+		d.answer(h.request, scratch)
+		d.inHand.remove(h)
+		if h.borrowed != nil { // only now, since inHand shows the frame
+			d.giveBack(h.borrowed)
+		}
 		if more = d.idle.Add(1) <= maxIdleWorkers; more {
-			r, more = <-d.work
+			h, more = <-d.work
 		}
 		d.idle.Add(-1)
 	}
@@ -294,35 +302,30 @@ func isBulky(opcode uint32) bool {
 }
 
 func (d *Device) answer(r request, reply []byte) {
-	if r.borrowed != nil {
-		defer d.giveBack(r.borrowed)
-	}
-	switch r.header().Opcode {
+	opcode, read := r.header().Opcode, r.read
+	switch opcode {
 	case opSyncFS:
 		r = asFsyncDir(r, WholeFilesystem)
 	case opDestroy:
 		d.EndSyncs()
 		r = asFsyncDir(r, Unmounting)
 	}
-	if !d.reservesName {
-		escapeReservedName(r)
-	}
 	if isBulky(r.header().Opcode) {
 		borrowed := d.takeLarge()
 		defer d.giveBack(borrowed)
 		reply = borrowed[:]
 	}
-	began := time.Now()
 	n, status := d.handle(r, reply)
 	if !status.Ok() {
 		n = len(appendOutHeader(reply[:0], outHeaderBytes, -int32(status), r.header().Unique))
 	}
-	if n == 0 {
-		return // it wants no reply
+	if n > 0 { // or else it wants no reply
+		// This fails only if the request was withdrawn or the mount is gone.
+		d.raw.Control(func(fd uintptr) { rawio.Call(syscall.SYS_WRITE, fd, reply[:n]) })
 	}
-	// This fails only if the request was withdrawn or the mount is gone.
-	d.raw.Control(func(fd uintptr) { rawio.Call(syscall.SYS_WRITE, fd, reply[:n]) })
-	if time.Since(began) > d.Overdue && n > outHeaderBytes {
+	took := time.Since(read)
+	Durations.add(opcode, took)
+	if took > d.Overdue && n > outHeaderBytes {
 		d.revoke(r, reply[outHeaderBytes:n])
 	}
 }

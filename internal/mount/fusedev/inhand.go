@@ -27,61 +27,114 @@ func (d *Device) isPlainRead(r request) bool {
 	return in.ReadFlags&fuse.READ_LOCKOWNER != 0 && in.Flags&(unix.O_ACCMODE|unix.O_DIRECT) == unix.O_RDONLY
 }
 
+// An Unanswered is a request that has been read.
+type Unanswered struct {
+	Header fuse.InHeader
+	Name   string // in the directory that the header names, if the request has one
+	Read   time.Time
+}
+
+// A held is a request's place in inHand.
+type held struct {
+	request
+	earlier, later *held
+}
+
 // inHand has the requests that have been read and not answered, numbered in the order of reading.
 type inHand struct {
-	mu       sync.Mutex
-	last     uint64
-	requests map[uint64]fuse.InHeader
+	mu             sync.Mutex
+	last           uint64
+	oldest, newest *held
 }
 
-// add numbers a request, and keeps it unless it is harmless.
-func (in *inHand) add(h *fuse.InHeader, harmless bool) (serial uint64) {
+func (in *inHand) add(h *held) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.requests == nil {
-		in.requests = map[uint64]fuse.InHeader{}
-	}
 	in.last++
-	if !harmless {
-		in.requests[in.last] = *h
+	if h.serial, h.earlier = in.last, in.newest; in.newest == nil {
+		in.oldest = h
+	} else {
+		in.newest.later = h
 	}
-	return in.last
+	in.newest = h
 }
 
-func (in *inHand) remove(serial uint64) {
+func (in *inHand) remove(h *held) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	delete(in.requests, serial)
+	if h.earlier == nil {
+		in.oldest = h.later
+	} else {
+		h.earlier.later = h.later
+	}
+	if h.later == nil {
+		in.newest = h.earlier
+	} else {
+		h.later.earlier = h.earlier
+	}
 }
 
-// oldest returns the first request that counts, or 0, and the last that was read.
-func (in *inHand) oldest(counts func(*fuse.InHeader) bool) (oldest, last uint64) {
+// first returns the number of the oldest request that counts, or 0, and that of the last that was read.
+func (in *inHand) first(counts func(request) bool) (first, last uint64) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for serial, h := range in.requests {
-		if (oldest == 0 || serial < oldest) && counts(&h) {
-			oldest = serial
+	for h := in.oldest; h != nil; h = h.later {
+		if counts(h.request) {
+			return h.serial, in.last
 		}
 	}
-	return oldest, in.last
+	return 0, in.last
+}
+
+// await returns once those of the requests that have been read so far, and that count, are answered.
+func (in *inHand) await(ctx context.Context, pause time.Duration, counts func(request) bool) {
+	first, upTo := in.first(counts)
+	for first != 0 && first <= upTo && wait.For(ctx, pause) {
+		first, _ = in.first(counts)
+	}
 }
 
 // AwaitAnswers returns once the requests that have been read so far are answered.
 // It leaves out GETXATTR, which changes nothing, and is how a rejoin is asked for.
 func (d *Device) AwaitAnswers(ctx context.Context) error {
-	counts := func(h *fuse.InHeader) bool { return h.Opcode != opGetXattr }
-	oldest, upTo := d.inHand.oldest(counts)
-	for oldest != 0 && oldest <= upTo && wait.For(ctx, answersPause) {
-		oldest, _ = d.inHand.oldest(counts)
-	}
+	d.inHand.await(ctx, answersPause, func(r request) bool { return r.header().Opcode != opGetXattr && !d.isPlainRead(r) })
 	return ctx.Err()
 }
 
 // MayOwe reports whether the thread may have a request that has not been answered.
 func (d *Device) MayOwe(thread uint32) bool {
 	queued := d.queued()
-	oldest, _ := d.inHand.oldest(func(h *fuse.InHeader) bool { return h.Pid == thread })
-	return queued || oldest != 0
+	first, _ := d.inHand.first(func(r request) bool { return r.header().Pid == thread && !d.isPlainRead(r) })
+	return queued || first != 0
+}
+
+// Unanswered returns the oldest such requests.
+func (d *Device) Unanswered() (requests []Unanswered) {
+	const most = 1024
+	d.inHand.first(func(r request) bool {
+		requests = append(requests, Unanswered{*r.header(), r.name(), r.read})
+		return len(requests) == most
+	})
+	return requests
+}
+
+// NameIn returns the Name of a request that has not been answered.
+func (d *Device) NameIn(h *fuse.InHeader) (name string) {
+	d.inHand.first(func(r request) bool {
+		if r.header().Unique == h.Unique {
+			name = r.name()
+		}
+		return r.header().Unique == h.Unique
+	})
+	return name
+}
+
+func (r request) name() string {
+	offset, named := nameOffset(r.header().Opcode)
+	if opcode := r.header().Opcode; !named || opcode == opGetXattr || opcode == opRemoveXattr {
+		return ""
+	}
+	return unescape(unix.ByteSliceToString(r.frame[inHeaderBytes+offset:]))
 }
 
 // queued reports whether the kernel has requests that we have not read.

@@ -9,8 +9,6 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // retrievals are the calls of ReadCache that wait for the kernel.
@@ -48,13 +46,9 @@ func (d *Device) ReadCache(node, offset uint64, into []byte) int {
 // Before Linux 6.16 each is of a copy, which can outlast its page, and may have one more waiting behind it.
 func (d *Device) AwaitWriteBacks(ctx context.Context, node uint64) {
 	const pause = 200 * time.Microsecond
-	isOfNode := func(h *fuse.InHeader) bool { return h.NodeId == node }
 	for range 2 {
 		d.ReadCache(node, 0, nil) // whose answer is queued behind them
-		oldest, upTo := d.writeBacks.oldest(isOfNode)
-		for oldest != 0 && oldest <= upTo && wait.For(ctx, pause) {
-			oldest, _ = d.writeBacks.oldest(isOfNode)
-		}
+		d.inHand.await(ctx, pause, func(r request) bool { return r.header().NodeId == node && r.isWriteBack() })
 	}
 }
 
