@@ -199,7 +199,7 @@ func (f *files) publish(ctx context.Context, r *api.PublishRequest) (*api.Attr, 
 }
 
 func (f *files) allocate(ctx context.Context, r *api.AllocateRequest) (*api.Attr, error) {
-	headroom := f.usage.ForReservation(ctx, r.Inode)
+	headroom := f.usage.ForReservation(ctx, r.Inode, r.Length)
 	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) {
 		c.Headroom = headroom
 		return c.Allocate(r)

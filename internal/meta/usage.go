@@ -64,9 +64,9 @@ func (f *files) headroomToRename(ctx context.Context, r *api.RenameRequest) name
 	return headroom
 }
 
-func (f *files) headroomToResize(ctx context.Context, r *api.SetAttrRequest) (headroom namespace.Headroom) {
-	if r.Set&api.SetSize != 0 && r.Size > 0 {
-		headroom, _ = f.usage.ForGrowth(ctx, r.Inode)
+func (f *files) headroomToResize(ctx context.Context, r *api.SetAttrRequest) namespace.Headroom {
+	if r.Set&api.SetSize == 0 || r.Size == 0 {
+		return namespace.Headroom{}
 	}
-	return headroom
+	return f.usage.ForGrowth(ctx, r.Inode)
 }

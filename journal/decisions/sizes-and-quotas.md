@@ -43,6 +43,9 @@ Two things were found by reading the store, before they could be measured:
 - A `Peek` in a transaction that has taken a ticket claims its key. A roll-up that lost one conflict would then have held up the creates that add to that counter. So amounts are read in a view, and carried by a transaction that compares only the directories' records.
 - When a tree moves from deep in a quota to near its top, the addition arrives before the subtraction, and the total is briefly too high. So a leader has every partition catch up before it calls a quota full (`TestAMoveWithinAQuotaNeverFillsIt`).
 
+One wrong guess was landed and then mended. A delete was to give its room back "within a second or so", which seemed harmless. But a program that saves over a file in a full quota first empties it, and its write was then refused for the bytes that it had just freed.
+So a server now hurries the totals and looks again before it refuses (`TestRoomThatIsFreedInAFullQuotaCanBeUsedAtOnce`). That is rationed, or one job that kept trying would keep every partition rolling up.
+
 ## What it costs
 
 | For a plain file | Keys added | Reads | Commits |

@@ -68,25 +68,25 @@ func (n node) dropQuota(tx kv.Tx) {
 	}
 }
 
-// AdmitWrite refuses a write that would fill more holes than there is Headroom for. Those that are reserved have been charged already.
-func (c *Call) AdmitWrite(r *api.AdmitWriteRequest) error {
-	file, err := loadFile(c.Tx, r.Inode)
+// FillsHoles reports whether a write would add to its file's charge. Holes that are reserved have been charged already.
+func FillsHoles(tx kv.Tx, r *api.AdmitWriteRequest) (bool, error) {
+	file, err := loadFile(tx, r.Inode)
 	if err != nil {
-		return err
+		return false, err
 	}
 	from := r.Offset
 	if r.Append {
 		from = max(from, file.visibleSize())
 	}
 	if from > maxFileBytes || r.Length > maxFileBytes-from {
-		return syscall.EFBIG
+		return false, syscall.EFBIG
 	}
 	span := schema.Span{From: from, To: from + r.Length}
-	holes := file.unwritten(c.Tx, span)
+	holes := file.unwritten(tx, span)
 	for _, reserved := range file.Reserved.Within(span) {
-		holes -= min(file.unwritten(c.Tx, reserved), holes)
+		holes -= min(file.unwritten(tx, reserved), holes)
 	}
-	return c.Headroom.admit(holes)
+	return holes > 0, nil
 }
 
 // MayList says whether the caller may learn the names in a directory, and what they lead to.

@@ -179,7 +179,7 @@ func TestAFullQuotaRefusesOnlyWhatWouldAddToIt(t *testing.T) {
 		c.Must(m.setQuota("show", schema.Quota{Bytes: 2000, Files: 3}))
 		c.awaitRenewals()
 
-		c.expectOverQuota("a create", other.writeAt("show/a/new", 0, 0))
+		c.expectOverQuota("a create", other.writeAt("show/a/new", 1, 0))
 		c.expectOverQuota("a mkdir", other.Mkdir("show/b/new"))
 		c.expectOverQuota("a write at the end", other.writeAt("show/a/1", 1, 1000))
 		c.expectOverQuota("a longer size", other.resize("show/a/1", 1001))
@@ -203,10 +203,64 @@ func TestAFullQuotaRefusesOnlyWhatWouldAddToIt(t *testing.T) {
 		c.Must(err)
 
 		c.Must(other.RemoveAll("show"))
-		time.Sleep(2 * time.Second)
 		c.Must(m.writeAt("show/again", 100, 0))
 		c.expectOverQuota("a reservation of more than is left", c.tryAllocate(m, "show/again", 0, 100, 2001))
 		c.CheckOffline()
+	})
+}
+
+func TestRoomThatIsFreedInAFullQuotaCanBeUsedAtOnce(t *testing.T) {
+	Run(t, Usual(), func(c *Cluster) {
+		m := c.Mounts[0]
+		c.mkdirs("show", "show/a", "show/a/b", "show/a/b/c")
+		c.Must(m.setQuota("show", schema.Quota{Bytes: 1000, Files: 4}))
+		c.Must(m.writeAt("show/a/b/c/scene", 1000, 0))
+		c.awaitRenewals()
+		c.expectOverQuota("a write at the end", m.writeAt("show/a/b/c/scene", 1, 1000))
+		c.Must(m.WriteFile("show/a/b/c/scene", make([]byte, 900)))
+
+		c.awaitRenewals()
+		c.expectOverQuota("a mkdir", m.Mkdir("show/new"))
+		c.Must(m.Unlink("show/a/b/c/scene"))
+		c.Must(m.Mkdir("show/new"))
+	})
+}
+
+func TestAQuotaHoldsBesideAPartitionThatIsDownAndStallsNobody(t *testing.T) {
+	shape := Usual()
+	shape.Meta, shape.Replicas, shape.Partitions = 3, 1, 3
+	Run(t, shape, func(c *Cluster) {
+		c.AwaitHealth()
+		m, control := c.Mounts[0], c.Leader(paddock.Control)
+		mkdirOn := func(parent string, isWanted func(*MetaServer) bool) string {
+			for i := 0; ; i++ {
+				dir := path.Join(parent, fmt.Sprint(i))
+				if m.Mkdir(dir) == nil && isWanted(c.Leader(c.numberOf(dir).Partition())) {
+					return dir
+				}
+			}
+		}
+		isControl := func(server *MetaServer) bool { return server == control }
+		full := mkdirOn(".", isControl)
+		above := mkdirOn(".", func(server *MetaServer) bool { return !isControl(server) })
+		below, victim := c.numberOf(mkdirOn(above, isControl)), c.Leader(c.numberOf(above).Partition())
+		c.Must(m.setQuota(full, schema.Quota{Files: 1}))
+		c.Must(m.writeAt(full+"/last", 1, 0))
+		c.awaitRenewals()
+
+		restart := victim.Kill()
+		c.expectOverQuota("a create", m.writeAt(full+"/more", 1, 0))
+		began := time.Now()
+		for i := range 100 {
+			_, err := m.Client().Make(c.ctx, root, api.MakeRequest{Dir: below, Name: fmt.Sprint(i), Mode: syscall.S_IFREG | 0o644})
+			c.Must(err)
+		}
+		if took := time.Since(began); took > 3*time.Second {
+			c.Errorf("beneath a directory that cannot be read, 100 creates took %v", took)
+		}
+		restart()
+		c.AwaitHealth()
+		c.CheckTotals(".")
 	})
 }
 

@@ -3,8 +3,6 @@ package usage
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -45,7 +43,6 @@ func (t *term) judgeWhenDue() {
 		t.due = map[paddock.Inode]bool{}
 		t.mu.Unlock()
 		if err := t.judge(t.ctx, due); err != nil {
-			t.makeDue(true, slices.Collect(maps.Keys(due))...)
 			t.trouble("announce the state of a quota", err)
 		}
 	}
@@ -62,13 +59,12 @@ func (k *Keeper) Announce(ctx context.Context, dir paddock.Inode) {
 		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 		defer cancel()
 		k.hurry(ctx, confirmPatience)
-		if t.judge(ctx, map[paddock.Inode]bool{dir: true}) != nil {
-			t.makeDue(true, dir)
-		}
+		_ = t.judge(ctx, map[paddock.Inode]bool{dir: true}) // the change of its row has made it due as well
 	}
 }
 
 // judge compares quotas with their totals. To judge one afresh is to assume nothing of what the partitions have been told.
+// Those that fail are made due again.
 func (t *term) judge(ctx context.Context, due map[paddock.Inode]bool) error {
 	end, err := take(ctx, t.judging)
 	if err != nil {
@@ -92,7 +88,10 @@ func (t *term) judge(ctx context.Context, due map[paddock.Inode]bool) error {
 		if err == nil {
 			err = t.record(ctx, at, known, afresh)
 		}
-		failures = append(failures, err)
+		if err != nil {
+			t.makeDue(afresh, dir)
+			failures = append(failures, err)
+		}
 	}
 	return errors.Join(failures...)
 }

@@ -121,17 +121,6 @@ func (k *Keeper) Limits(ctx context.Context, r *api.LimitsRequest) (*api.LimitsR
 	})
 }
 
-// AdmitWrite answers api.AdmitWrite.
-func (k *Keeper) AdmitWrite(ctx context.Context, r *api.AdmitWriteRequest) (*api.AdmitWriteReply, error) {
-	headroom, mayBeFull := k.ForGrowth(ctx, r.Inode)
-	if !headroom.IsLimited {
-		return &api.AdmitWriteReply{MayBeFull: mayBeFull}, nil
-	}
-	return &api.AdmitWriteReply{MayBeFull: true}, k.Store.View(ctx, r.Inode.Partition(), func(tx kv.Tx) error {
-		return (&namespace.Call{Tx: tx, Headroom: headroom}).AdmitWrite(r)
-	})
-}
-
 // ListQuotas answers api.ListQuotas. It leaves out those to which the caller could not find its way.
 func (k *Keeper) ListQuotas(ctx context.Context, r *api.ListQuotasRequest) (*api.ListQuotasReply, error) {
 	if _, err := k.readDir(ctx, r.Dir, &r.Caller); err != nil {

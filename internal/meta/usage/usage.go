@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
@@ -45,6 +46,8 @@ type Keeper struct {
 	// terms has one for each partition, which is nil unless this server leads it.
 	terms   []atomic.Pointer[term]
 	parents parents
+	// secondLooks paces the refusals for which the totals are hurried.
+	secondLooks *rate.Limiter
 
 	transactions prometheus.Counter
 	fullness     *prometheus.GaugeVec
@@ -75,6 +78,7 @@ type term struct {
 // Start gives the store these duties.
 func Start(config Config) *Keeper {
 	k := &Keeper{Config: config, terms: make([]atomic.Pointer[term], config.Store.Partitions()), parents: newParents()}
+	k.secondLooks = rate.NewLimiter(rate.Every(secondLookEvery), secondLookBurst)
 	k.transactions = promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "paddock_usage_rollups_total", Help: "Transactions that carried changes of usage up to parent directories."})
 	k.fullness = promauto.With(config.Metrics).NewGaugeVec(prometheus.GaugeOpts{
