@@ -66,15 +66,7 @@ under way fail first, and files that were open for writing stay failed.`,
 		Example: "  paddock rejoin /mnt/farm",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			// Only the end of the process ends a call that waits for a mount.
-			result := make(chan error, 1)
-			go func() { result <- mount.Rejoin(args[0]) }()
-			select {
-			case err := <-result:
-				return err
-			case <-command.Context().Done():
-				return fmt.Errorf("%s may not have rejoined: %w", args[0], context.Cause(command.Context()))
-			}
+			return askMount(command.Context(), args[0]+" may not have rejoined", func() error { return mount.Rejoin(args[0]) })
 		},
 	}
 }

@@ -15,7 +15,7 @@ import (
 // So it is if a directory that the kernel has in it may have left, since parkMoved goes by the times.
 func (fs *filesystem) statDir(r *request, node uint64) (client.Answer, error) {
 	if fs.dirLoans.NeedsNoTimes(r.inode, node) {
-		if record, cached := fs.client.CachedRecord(r.inode); cached && fs.threads.Stack(r.thread()).ChecksPermission() {
+		if record, cached := fs.client.CachedRecord(r.inode); cached && r.asker().Stack().ChecksPermission() {
 			return client.Answer{Attr: record, Partial: true}, nil
 		}
 	}

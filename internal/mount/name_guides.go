@@ -58,7 +58,7 @@ func (fs *filesystem) keepInPlace(r *request, node uint64, attr api.Attr) (err e
 	if !fs.isAstray(node, &attr) || fs.isOwn(r.thread()) {
 		return nil
 	}
-	stack := fs.threads.Stack(r.thread())
+	stack := r.asker().Stack()
 	mayClimb := stack.Steps() || len(stack) == 0
 	if !mayClimb && stack.HoldsParent() { // its paths have been followed, and its locks would stop a guide
 		return nil

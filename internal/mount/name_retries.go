@@ -186,7 +186,7 @@ func (fs *filesystem) mayFollow(r *request, parent uint64, link *api.Attr) bool 
 	if strings.Contains(link.Target, "/") || link.Target == "." || link.Target == ".." {
 		return false
 	}
-	if !r.thread().FollowsLinksOn(fs.number) || r.thread().IsIn(unix.SYS_OPENAT2) || fs.bears(dentry.Place{Parent: parent, Name: link.Target}) {
+	if !r.thread().FollowsLinksOn(fs.number) || r.asker().IsIn(unix.SYS_OPENAT2) || fs.bears(dentry.Place{Parent: parent, Name: link.Target}) {
 		return false
 	}
 	if link.UID == r.caller.UID {

@@ -44,7 +44,7 @@ func (fs *filesystem) renamedTo(r *request, found schema.Link) (source proc.Name
 		return proc.Name{}, true
 	}
 	source, target, known := r.thread().Renamed(call)
-	if known && target.Last != found.Name || !fs.threads.Stack(r.thread()).Renames() {
+	if known && target.Last != found.Name || !r.asker().Stack().Renames() {
 		return proc.Name{}, true
 	}
 	if !known || source.Last != target.Last {

@@ -83,7 +83,7 @@ func (fs *filesystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.St
 		return fuse.OK
 	}
 	r := fs.begin(cancel, &in.InHeader)
-	if in.Fh == fusedev.WholeFilesystem && r.thread().MayBeIn(unix.SYS_SYNCFS) {
+	if in.Fh == fusedev.WholeFilesystem && r.asker().MayBeIn(unix.SYS_SYNCFS) {
 		return r.endChange(fs.syncAll(r.ctx))
 	}
 	return r.endChange(fs.client.FlushAll(r.ctx)) // sync(2) and umount(2) tell of no error, so they must not use up the report of a loss

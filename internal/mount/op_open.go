@@ -113,7 +113,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	f := &openFile{Handle: handle, record: fs.inodes.Use(handle.Inode()), reads: mode != syscall.O_WRONLY, stores: mode == syscall.O_RDWR,
 		syncs: flags&syscall.O_DSYNC != 0}
 	f.caughtUp.Store(handle.LastAttr().Version)
-	if f.reads && f.record.AwaitsLanding() && r.thread().IsIn(unix.SYS_IOCTL) { // as by chattr(1), which opens the file under its lock
+	if f.reads && f.record.AwaitsLanding() && r.asker().IsIn(unix.SYS_IOCTL) { // as by chattr(1), which opens the file under its lock
 		f.record.Locked()
 	}
 	keepPages, err := f.record.Open(r.ctx, f.reads, mode != syscall.O_RDONLY)

@@ -16,7 +16,9 @@ func (fs *filesystem) GetXAttr(cancel <-chan struct{}, in *fuse.InHeader, name s
 	}
 	var value []byte
 	var err error
-	if acl.IsName(name) {
+	if name == slowAttribute {
+		value, err = fs.reportSlow(&r)
+	} else if acl.IsName(name) {
 		value, err = fs.getACL(&r, in, name)
 	} else {
 		value, err = fs.client.GetXattr(r.ctx, r.caller, r.inode, name)

@@ -77,7 +77,7 @@ func (fs *filesystem) getACL(r *request, in *fuse.InHeader, name string) ([]byte
 		fs.checkedDir(r, in.NodeId)
 	}
 	list, err := namespace.ACLXattr(&attr, name)
-	if err != nil && name == acl.AccessName && fs.acls.modes.of(in.NodeId).hadACL && fs.threads.Stack(r.thread()).ChecksPermission() {
+	if err != nil && name == acl.AccessName && fs.acls.modes.of(in.NodeId).hadACL && r.asker().Stack().ChecksPermission() {
 		list, err = []byte(acl.OfMode(attr.Mode)), nil // the check may have begun with the mode that went with the ACL
 	}
 	if err == nil || !attr.IsDir() || fs.listings.isOpen(r.inode) {
@@ -104,7 +104,7 @@ func (fs *filesystem) permissions(r *request, in *fuse.InHeader) (api.Attr, erro
 		return *root, nil
 	}
 	if last, ok := fs.acls.recent.Peek(r.inode); ok && time.Since(last.asked) < cache.Slack {
-		if call, _ := fs.threads.Call(r.thread()); call.Number == unix.SYS_OPENAT || call.AsksAccess() != 0 {
+		if call := r.asker().Call(); call.Number == unix.SYS_OPENAT || call.AsksAccess() != 0 {
 			return last.Attr, nil // the kernel has just asked for them
 		}
 	}

@@ -49,7 +49,7 @@ func (fs *filesystem) foldACL(r *request, in *fuse.GetAttrIn, attr *api.Attr, ou
 }
 
 // isNFSServers reports whether that server asks as root, for a user whom it does not name.
-func (r *request) isNFSServers() bool { return r.caller.UID == 0 && r.thread().Program() == nfsServer }
+func (r *request) isNFSServers() bool { return r.caller.UID == 0 && r.asker().Program() == nfsServer }
 
 // unfold is for a change of attributes, which may have been made from those that foldACL showed.
 func (fs *filesystem) unfold(r *request, change *api.SetAttrRequest) error {
@@ -94,7 +94,7 @@ func (g gateway) noteOpen(r *request, flags uint32) {
 // To judge first, it opens the file for its attributes. ESTALE invites the client to look the name up, and ask for the size by itself.
 func (fs *filesystem) checkNFSTruncation(r *request, attr *api.Attr) error {
 	last, _ := fs.gateway.examined.Peek(r.thread())
-	if shown, _ := access.Folded(attr); last == r.inode || attr.Size == 0 || shown&0o222 == 0o222 || !r.thread().IsIn(unix.SYS_OPEN_BY_HANDLE_AT) {
+	if shown, _ := access.Folded(attr); last == r.inode || attr.Size == 0 || shown&0o222 == 0o222 || !r.asker().IsIn(unix.SYS_OPEN_BY_HANDLE_AT) {
 		return nil
 	}
 	return syscall.ESTALE
@@ -133,7 +133,7 @@ func (fs *filesystem) noteListed(r *request, entries []api.Listed) {
 func (fs *filesystem) fillListed(r *request, name string, out *fuse.EntryOut) error {
 	part, _ := fs.gateway.listed.Peek(r.thread())
 	at := slices.IndexFunc(part.entries, func(e api.Listed) bool { return e.Name == name })
-	if at < 0 || part.dir != r.inode || !r.isNFSServers() || !r.thread().LooksUpInListing() {
+	if at < 0 || part.dir != r.inode || !r.isNFSServers() || !r.asker().LooksUpInListing() {
 		return syscall.ENOENT
 	}
 	switch attr, err := fs.client.GetAttr(r.ctx, part.entries[at].Inode); {

@@ -118,7 +118,7 @@ func (fs *filesystem) settleMode(r *request, in *fuse.GetAttrIn, attr *api.Attr)
 				}
 			})
 			close(mine)
-			if err != nil && fs.threads.Stack(r.thread()).ChecksPermission() { // stat(2) goes by the reply itself
+			if err != nil && r.asker().Stack().ChecksPermission() { // stat(2) goes by the reply itself
 				return err
 			}
 			return nil

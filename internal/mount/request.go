@@ -85,6 +85,7 @@ func (r *request) end(err error) fuse.Status {
 func (r *request) endChange(err error) fuse.Status {
 	r.ctx.stop()
 	errno := paddock.Errno(err)
+	r.noteIfSlow(errno)
 	switch errno {
 	case syscall.EIO:
 		r.fs.log.Warn("a call failed", "inode", r.inode, "error", err)

@@ -33,7 +33,7 @@ const (
 func (r *request) unchecked() client.Caller {
 	who := r.caller
 	if who.UID == 0 {
-		who.IsLimited, who.UserNamespace = true, r.thread().Privileges
+		who.IsLimited, who.UserNamespace = true, r.asker().Privileges
 	}
 	return who
 }

@@ -79,7 +79,7 @@ func (fs *filesystem) publishFile(r request, file paddock.Inode) error {
 
 // closer is for a close that fails. An exit, an exec and dup2(2) also close descriptors, and return no error for that.
 func (r *request) closer() client.Closer {
-	if t := r.thread(); !t.IsExecuting() && t.IsIn(unix.SYS_CLOSE) {
+	if c := r.asker(); !c.IsExecuting() && c.IsIn(unix.SYS_CLOSE) {
 		return client.Listens
 	}
 	return client.GoesOn

@@ -3,8 +3,6 @@ package proc
 import (
 	"os"
 	"time"
-
-	"github.com/paddockfs/paddock/internal/api"
 )
 
 // The methods here ask about a caller without its request's record, and so read /proc afresh each time.
@@ -34,12 +32,6 @@ func (t Thread) HoldsFileLock() bool { return t.Record().HoldsFileLock() }
 // IsExecuting is Caller.IsExecuting.
 func (t Thread) IsExecuting() bool { return t.Record().IsExecuting() }
 
-// Program is Caller.Program.
-func (t Thread) Program() string { return t.Record().Program() }
-
-// LooksUpInListing is Caller.LooksUpInListing.
-func (t Thread) LooksUpInListing() bool { return t.Record().LooksUpInListing() }
-
 // Stack is Caller.Stack.
 func (ts *Threads) Stack(t Thread) Stack { return (&Caller{Thread: t, Files: ts}).Stack() }
 
@@ -47,6 +39,3 @@ func (ts *Threads) Stack(t Thread) Stack { return (&Caller{Thread: t, Files: ts}
 func (ts *Threads) Call(t Thread) (Call, bool) {
 	return (&Caller{Thread: t, Files: ts}).AwaitCall(10 * time.Millisecond)
 }
-
-// Privileges is Caller.Privileges.
-func (t Thread) Privileges() *api.UserNamespace { return t.Record().Privileges() }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -68,6 +69,7 @@ func Call[Request, Reply any](ctx context.Context, r *Router, p paddock.Partitio
 // Do runs attempt against p's leader until it gives an answer that is not
 // transient, or ctx ends. An attempt is cancelled if its leader is deposed.
 func (r *Router) Do(ctx context.Context, p paddock.Partition, attempt func(context.Context, *wire.Client) error) error {
+	defer wait.Begin(ctx, "metadata").End()
 	return r.DoHeld(ctx, p, 0, attempt)
 }
 

@@ -194,6 +194,7 @@ func (c *Client) start(ctx context.Context, method uint16, request Message, buff
 }
 
 func (c call) wait(ctx context.Context) (payload, error) {
+	defer wait.Begin(ctx, "server").End()
 	if c.err != nil {
 		return payload{}, c.err
 	}
