@@ -87,47 +87,17 @@ func (c *Client) IsDirty(inode paddock.Inode) bool {
 	return f != nil && f.dirty()
 }
 
-// WasStoredOver reports whether the unpublished write-backs since the open file's latest write may have changed its bytes at the offset, to others than these.
-func (c *Client) WasStoredOver(ctx context.Context, inode paddock.Inode, offset uint64, data []byte) bool {
+// HasBytes reports whether pages of the open file would be loaded with those at the offset, as far as the file goes.
+func (c *Client) HasBytes(ctx context.Context, inode paddock.Inode, offset uint64, data []byte) bool {
 	f := c.files.find(inode)
 	if f == nil {
 		return false
 	}
 	ctx, cancel := c.whileMoving(ctx)
 	defer cancel()
-	now, before := make([]byte, len(data)), make([]byte, len(data))
-	n, err := f.readAfresh(ctx, span{offset, now}, new(readAhead), true)
-	if err != nil || bytes.Equal(now[:n], data[:n]) {
-		return err != nil
-	}
-	if _, _, err := f.needWindow(ctx, offset); err != nil {
-		return true
-	}
-	p, known := f.planBeforeStores(span{offset, before[:n]})
-	return known && (p.carryOut(ctx, f, new(readAhead)) != nil || !bytes.Equal(now[:n], before[:n]))
-}
-
-// planBeforeStores is plan without the write-backs that the draft ends with. It fails if there are none.
-func (f *file) planBeforeStores(s span) (p plan, known bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	w, mapped := f.windowAt(s.from)
-	if f.draft == nil || s.from < f.attr.Size && (!mapped || w.through < min(s.end(), f.attr.Size)) {
-		return p, false
-	}
-	p.unclaimed = []span{s}
-	written := false
-	for _, piece := range slices.Backward(f.draft.pieces) {
-		if written = written || !piece.mapped; written {
-			p.claimForPiece(piece)
-		} else if piece.start < s.end() && s.from < piece.end() {
-			known = true
-		}
-	}
-	for _, extent := range w.overlapping(s.from, s.end()) {
-		p.claimForExtent(extent)
-	}
-	return p, known
+	has := make([]byte, len(data))
+	n, err := f.readAfresh(ctx, span{offset, has}, new(readAhead), true)
+	return err == nil && bytes.HasPrefix(data, has[:n])
 }
 
 // Writes reports whether the file is open for writing under an epoch that stands, or has bytes to publish.

@@ -101,8 +101,13 @@ func (fs *filesystem) stat(r *request, node uint64) (client.Answer, error) {
 	if size != answer.Size || file.HasCachedReads() {
 		answer.Size, answer.AttrLasts = size, 0
 	}
-	if file.MayBlockReplies() && r.thread().IsInStat() {
+	if !file.ShunsDrops() {
+		return answer, err
+	}
+	if r.thread().IsInStat() {
 		kernel{fs}.Expire(r.inode)
+	} else if held := file.HeldMtime(answer.Mtime); held != answer.Mtime && fs.threads.Stack(r.thread()).ChecksPermission() {
+		answer.Mtime, answer.AttrLasts = held, 0
 	}
 	return answer, err
 }
@@ -134,6 +139,7 @@ func (fs *filesystem) statOpen(r *request, f *openFile) (attr api.Attr, err erro
 	} else if attr, err = fs.client.GetAttr(r.ctx, r.inode); err == nil {
 		attr.Size, err = f.record.Show(r.ctx, attr.Size, true)
 	}
+	attr.Mtime = f.record.HeldMtime(attr.Mtime)
 	return attr, err
 }
 

@@ -21,12 +21,13 @@ const mapsPatience = 100 * time.Millisecond
 type evicter struct {
 	kernel
 	readers *lru.Cache[proc.Thread, *directReader]
+	mappers proc.Storers
 }
 
 func newEvicter(fs *filesystem) *evicter {
 	readers, _ := lru.New[proc.Thread, *directReader](readersKept) // fails only for a size below 1
 	fs.device.AnnouncePresence(fs.number)
-	return &evicter{kernel{fs}, readers}
+	return &evicter{kernel: kernel{fs}, readers: readers}
 }
 
 // A directReader is a process that may have a shared map.
@@ -76,7 +77,10 @@ func (k *evicter) usesAIO(d *directReader, inode paddock.Inode) bool {
 	d.late.Store(inode, nil)
 	go func() {
 		defer d.late.Delete(inode)
-		if <-seen {
+		if !<-seen {
+			return
+		}
+		if _, has := proc.MapsOf(d.Process, proc.File{Device: k.number, Inode: uint64(inode)}); has {
 			k.client.LosePage(inode)
 		}
 	}()
@@ -85,14 +89,20 @@ func (k *evicter) usesAIO(d *directReader, inode paddock.Inode) bool {
 
 // anyDirectReader reports whether the test holds for one that may store to the file, and is able to read directly.
 func (k *evicter) anyDirectReader(inode paddock.Inode, test func(*directReader, proc.Sources) bool) bool {
-	return k.anyStorer(inode, func(reader *directReader, sources proc.Sources) bool {
+	return k.anyOf(k.storers(inode), inode, func(reader *directReader, sources proc.Sources) bool {
 		return reader.able.Load() && test(reader, sources)
 	})
 }
 
-func (k *evicter) anyStorer(inode paddock.Inode, test func(*directReader, proc.Sources) bool) bool {
+// everyStorer is storers, with those that were sent a descriptor or have lost their parent. Only the maps of every process show them.
+func (k *evicter) everyStorer(inode paddock.Inode) []proc.Thread {
+	return append(k.storers(inode), k.mappers.Of(proc.File{Device: k.number, Inode: uint64(inode)})...)
+}
+
+// anyOf reports whether the test holds for one of the processes, or of their descendants.
+func (k *evicter) anyOf(processes []proc.Thread, inode paddock.Inode, test func(*directReader, proc.Sources) bool) bool {
 	seen := map[proc.Thread]bool{0: true}
-	for pending := k.storers(inode); len(pending) > 0; pending = pending[1:] {
+	for pending := processes; len(pending) > 0; pending = pending[1:] {
 		process := pending[0]
 		if seen[process] {
 			continue
@@ -115,14 +125,14 @@ func (k *evicter) anyStorer(inode paddock.Inode, test func(*directReader, proc.S
 }
 
 func (k *evicter) MayBeReadInto(inode paddock.Inode, landed func() bool) bool {
-	return k.anyDirectReader(inode, func(reader *directReader, sources proc.Sources) bool {
+	return k.anyOf(k.everyStorer(inode), inode, func(reader *directReader, sources proc.Sources) bool {
 		mapped := func(test func(proc.Maps) bool) bool {
 			return reader.holdsUnlessStuck(func() bool {
 				maps, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)})
 				return has && test(maps)
 			})
 		}
-		return sources.MayBeRead() && mapped(sources.MayBeReadInto) || landed() && mapped(func(proc.Maps) bool { return true })
+		return reader.able.Load() && (sources.MayBeRead() && mapped(sources.MayBeReadInto) || landed() && mapped(func(proc.Maps) bool { return true }))
 	})
 }
 
@@ -133,7 +143,7 @@ func (k *evicter) ReadsAlone(inode paddock.Inode) bool {
 		return false
 	}
 	users := 0
-	return !k.anyStorer(inode, func(reader *directReader, sources proc.Sources) bool {
+	return !k.anyOf(k.everyStorer(inode), inode, func(reader *directReader, sources proc.Sources) bool {
 		has, known := proc.Find(uint32(reader.Process)).HasOpen(k.number, uint64(inode))
 		if has || !known || reader.holdsUnlessStuck(func() bool {
 			_, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)})

@@ -123,6 +123,10 @@ func (k kernel) Missing(inode paddock.Inode, pages []uint64) (missing []uint64) 
 	return missing
 }
 
+func (k kernel) IsLocked(inode paddock.Inode, offset uint64) bool {
+	return k.device.HasLockedPage(uint64(inode), offset)
+}
+
 func (k kernel) ReadCache(inode paddock.Inode, offset uint64, into []byte) int {
 	return k.device.ReadCache(uint64(inode), offset, into)
 }

@@ -42,24 +42,6 @@ func (f *openFile) noteLoader(thread proc.Thread) {
 	}
 }
 
-// noteSyncer finds a process that has come by a map unnoticed: it has loaded no page, and was sent the descriptor or has lost its parent.
-// Nobody has watched it for direct reads. So its sync fails if pages have been written back and dropped.
-func (fs *filesystem) noteSyncer(thread proc.Thread, f *openFile) {
-	if !f.stores || thread == f.opener || !f.record.WasStoredTo() {
-		return
-	}
-	if slices.ContainsFunc(fs.storers(f.Inode()), func(watched proc.Thread) bool { return watched != 0 && thread.Within(uint32(watched)) }) {
-		return
-	}
-	if _, has := proc.MapsOf(thread, proc.File{Device: fs.number, Inode: uint64(f.Inode())}); has {
-		f.passedOn.Store(true)
-		fs.noteMapper(thread)
-		if f.record.HasDroppedStores() {
-			fs.client.LosePage(f.Inode())
-		}
-	}
-}
-
 // storers returns the processes whose maps of the file, or whose descendants' maps, can be stored to. Such a map needs an O_RDWR descriptor.
 // If one has outlasted its opener or has been passed on, any known mapper may have it.
 func (fs *filesystem) storers(inode paddock.Inode) (processes []proc.Thread) {

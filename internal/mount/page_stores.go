@@ -30,9 +30,6 @@ func (fs *filesystem) takeStores(r *request) error {
 
 // handBack comes before a sync or an unlock. Once that has returned, this node's death fails no other user of a small map.
 func (fs *filesystem) handBack(r *request, f *openFile, syncs bool) {
-	if syncs {
-		fs.noteSyncer(r.thread(), f)
-	}
 	if !fs.client.SharesMap(r.inode) {
 		return
 	}

@@ -47,9 +47,10 @@ The lasting error costs less than we feared: a first try has pages loaded, so a 
 
 ## A store that races a write through the pages
 
-If the page no longer shows the write's bytes, and a write-back has changed them, the order is unknown. The write wins, and the next sync fails.
+If the page no longer shows the write's bytes, and has been written back with others, the order is unknown. The write wins, and the next sync fails.
+A page that a notice shows the write to have locked is spared: the write found that empty, so nobody has seen its bytes.
 
-The first form doubted every such page that had been written back, and `plain-write-beside-a-dirty-page-survives` got `EIO` on 6.1. We spared pages that had merely missed the copy,
-and then those that a notice showed the write to have locked. Still 5 of 1,216 writes were doubted: a `close` wrote the page back, the write copied, and a look-up dropped it.
-That leaves the same page and the same requests as a store which puts back the very bytes that the write replaced. So only a write-back that changed those bytes counts, and such a store can still be lost:
-`store-that-undoes-a-write-survives` lost 1 of 220 on 6.1.
+On 6.1 that gave `EIO` for 5 of 1,216 writes in `plain-write-beside-a-dirty-page-survives`: a `close` wrote the page back, the write copied, and a look-up dropped it.
+We then counted only write-backs that had changed the write's own bytes. But a store can put back the very bytes that the write replaced, and `store-that-undoes-a-write-survives` lost 1 of 220 in silence.
+The two histories leave the same page and the same requests, so the cure is to have neither. While a file's pages can be stored to, no ordinary reply drops them:
+the kernel is made to ignore those to look-ups and stats, and a check of permissions or a read is given the mtime that it has. The page then stays, and shows the store.

@@ -42,13 +42,18 @@ They were known from reading. `hidden-read-into-a-map-is-kept-or-fails-its-sync`
 | A ring whose counts say that it is idle | Its read of a FUSE file keeps a thread waiting, whose stack shows that. |
 | `io_submit` with its descriptor closed; a FUSE filesystem that bypasses its pages unasked | A process that has set up AIO always counts. So does a thread whose stack shows a direct read, or that runs beside a descriptor of another FUSE filesystem. Paddock's mounts know each other by a lock on `/dev/fuse`. |
 | A search of many descriptors stood for a while | No search is kept. The links are read for rings, and the rest only if a ring or a running thread makes them matter. A full search each time failed `many-maps-outlast-a-short-outage`. No case forces this way. |
-| A process that is no descendant of an opener, and has loaded no page | Its first sync fails if written pages have been dropped, and it is watched from then on. |
+| A process that is no descendant of an opener, and has loaded no page | Each write-back searches the maps of every process. See below. |
 
-## What is left
+### A descriptor that was sent
 
-That last process is still missed if it never syncs, and another does that for it. Nothing tells the mount that a descriptor has been sent, and only the maps of every process show who has one.
-To read those at each write-back was the first form, which did not finish. `read-into-a-sent-map-is-kept-or-fails-the-senders-sync` shows the loss.
-The kernel makes no request for the sending, the `mmap`, the pin of a page that is there, or the landing. It does write the page back, but that request is like any other map's.
+We first failed such a process's own first sync. That missed one which leaves the sync to its sender (`read-into-a-sent-map-is-kept-or-fails-the-senders-sync`).
+The kernel makes no request for the sending, the `mmap`, the pin or the landing. The write-back is the only moment, and only the maps of every process show who has one.
+
+| Option | Outcome |
+|---|---|
+| Search at a sync that follows a drop | Not built. The reader may have ended by then. |
+| Skip the search while `/proc/vmstat` counts no pins | Not built. The counts lag by processor, and FUSE's reads are not counted on 6.1. |
+| **Search at each write-back** | The case fails its sync. Unlike our first form, it reads only writable shared maps (`PROCMAP_QUERY`, from Linux 6.11), and write-backs that come together share it. |
 
 ## A read-only map beside an `O_RDWR` descriptor
 

@@ -22,10 +22,22 @@ var unreadable = sync.OnceValues(func() ([]byte, error) {
 // fuse_notify_store takes the size first, then locks the last page, and then fails to copy from memory that cannot be read.
 // If a read may have locked that page, the notice may sleep there, and is not waited for.
 func (d *Device) RaiseSize(node, size uint64, maySleep bool) error {
+	_, err := d.storeNothing(node, size, maySleep, proc.Thread.Uninterruptible)
+	return err
+}
+
+// HasLockedPage reports whether the page at an offset within the node's size is seen to be locked.
+func (d *Device) HasLockedPage(node, offset uint64) bool {
+	slept, _ := d.storeNothing(node, offset+1, true, proc.Thread.AwaitsPage)
+	return slept
+}
+
+// storeNothing returns once the notice is sent, or its sender sleeps so.
+func (d *Device) storeNothing(node, size uint64, maySleep bool, sleeps func(proc.Thread) bool) (slept bool, _ error) {
 	const padding = 0
 	source, err := unreadable()
 	if err != nil {
-		return err
+		return false, err
 	}
 	body := binary.NativeEndian.AppendUint64(nil, node)
 	body = binary.NativeEndian.AppendUint64(body, size-1)
@@ -50,12 +62,12 @@ func (d *Device) RaiseSize(node, size uint64, maySleep bool) error {
 	for {
 		select {
 		case err := <-sent:
-			return err
+			return false, err
 		case <-time.After(time.Millisecond):
 		}
 		thread := proc.Thread(sender.Load())
-		if call, _, _ := thread.BlockedIn(); call.Number == unix.SYS_WRITEV && thread.Uninterruptible() {
-			return nil
+		if call, _, _ := thread.BlockedIn(); call.Number == unix.SYS_WRITEV && sleeps(thread) {
+			return true, nil
 		}
 	}
 }

@@ -3,6 +3,7 @@ package proc
 import (
 	"strconv"
 	"strings"
+	"time"
 )
 
 // opReadMultishot is IORING_OP_READ_MULTISHOT, the only read of a file that runs while it is on its ring's list of polls.
@@ -12,7 +13,15 @@ const opReadMultishot = "49"
 //
 // A request that waits for a descriptor to become ready holds no page. An event loop always has some of those.
 func ringMayRead(fdinfo func() string) bool {
+	const tries = 3
 	info := []byte(fdinfo())
+	for try := 1; try < tries && field(info, "SqTail") == ""; try++ { // another look may have the ring's lock
+		time.Sleep(time.Millisecond)
+		info = []byte(fdinfo())
+	}
+	if len(info) == 0 { // the descriptor has gone, as with its process
+		return false
+	}
 	submitted, err := strconv.ParseUint(field(info, "SqTail"), 10, 32)
 	completed, _ := strconv.ParseUint(field(info, "CqTail"), 10, 32)
 	polls := waitingPolls(string(info))

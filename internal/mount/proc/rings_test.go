@@ -19,6 +19,7 @@ func TestARingMayReadUnlessAllItsRequestsWaitInPolls(t *testing.T) {
 	}{
 		"idle":                        {ring(7, 7), ring(7, 7), false},
 		"locked":                      {"pos:\t0\n", "pos:\t0\n", true},
+		"gone":                        {"", "", false},
 		"a read":                      {ring(8, 7), ring(8, 7), true},
 		"a poll and an idle read":     {ring(9, 7, 6, 22), ring(9, 7, 6, 22), false},
 		"a poll as the counts wrap":   {ring(0, 1<<32-1, 6), ring(0, 1<<32-1, 6), false},

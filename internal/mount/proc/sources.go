@@ -121,7 +121,7 @@ func (r *Reader) pins(thread Thread, read Call) bool {
 
 // readsDirectly goes by the names that the kernel's filesystems give to such functions.
 func (s Stack) readsDirectly() bool {
-	return (s.has("_direct_") || s.has("_dio_")) && s.has("read")
+	return (s.has("_direct_") || s.has("_dio_")) && (s.has("_read") || s.has(" read"))
 }
 
 func (r *Reader) search(names []string) (all descriptors) {

@@ -145,6 +145,7 @@ func (f *File) dropForCopy(ctx context.Context, w Write) bool {
 func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() error) (err error) {
 	cleared, lacking, kept := f.mayHaveCleared(w), f.withoutCopy(w), false
 	missed := len(lacking) > 0
+	judged := slices.DeleteFunc(f.pagesIn(w.pages()), func(index uint64) bool { return !f.mayLackCopy(index) })
 	if w.Abandon != nil && cleared {
 		take = w.Abandon
 	} else if missed || f.quirks.ShowsUnfilled && slices.ContainsFunc(f.pagesIn(w.pages()), f.mayLackCopy) {
@@ -153,12 +154,15 @@ func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() 
 			take = w.Abandon
 		}
 	}
+	if f.wroteBack > f.copiedAfter {
+		f.unlocked(func() { _ = f.table.kernel.AwaitWriteBacks(ctx, f.inode) }) // one may have the copy, which clears the doubt
+	}
 	f.unlocked(f.copying.Lock)
 	defer f.copying.Unlock()
 	if f.wroteBack > f.copiedAfter { // the client may have a later store already
 		f.eachCopy(w, func(index uint64) bool { return !f.mayLackCopy(index) }, func(index uint64, written, held []byte) {
 			switch {
-			case len(held) == 0:
+			case len(held) == 0 && !slices.Contains(judged, index):
 				lacking = append(lacking, index)
 			case !f.quirks.ShowsUnfilled:
 				copy(written, held)
@@ -181,19 +185,32 @@ func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() 
 	return err
 }
 
-// doubtStores is for the write's pages that do not show its bytes. If a write-back has changed those, a store may have come after the copy.
+// doubtStores is for the write's pages that do not show its bytes. If one has been written back with others, those may be a store that came after the copy.
 // The write counts as the later, so the next sync fails.
 func (f *File) doubtStores(ctx context.Context, w Write, indices []uint64) {
 	for _, index := range indices {
-		from, to, doubted := max(w.Offset, index*pageBytes), min(w.Offset+uint64(len(w.Data)), (index+1)*pageBytes), false
-		if f.wroteBackTo.has(index) {
-			f.unlocked(func() { doubted = f.table.client.WasStoredOver(ctx, f.inode, from, w.Data[from-w.Offset:to-w.Offset]) })
+		from, to := max(w.Offset, index*pageBytes), min(w.Offset+uint64(len(w.Data)), (index+1)*pageBytes)
+		same := !f.wroteBackTo.has(index) || f.isHeldBy(w, index)
+		if !same {
+			f.unlocked(func() { same = f.table.client.HasBytes(ctx, f.inode, from, w.Data[from-w.Offset:to-w.Offset]) })
 		}
-		if doubted {
+		if !same {
 			f.table.client.LosePage(f.inode)
 			return
 		}
 	}
+}
+
+// isHeldBy reports whether the write has found the page empty, and so has kept it locked since its copy. Only its last can be so.
+func (f *File) isHeldBy(w Write, index uint64) (locked bool) {
+	if index != w.pages().to-1 || index*pageBytes >= f.least {
+		return index*pageBytes >= f.least // no map has that
+	}
+	f.unlocked(func() {
+		locked = f.table.kernel.IsLocked(f.inode, index*pageBytes)
+		f.table.kernel.ReadCache(f.inode, 0, nil) // whose answer is queued behind any load that has the lock instead
+	})
+	return locked && !slices.ContainsFunc(f.unanswered, func(l *load) bool { return l.has(index) })
 }
 
 func (f *File) noteRefused(s span) {

@@ -25,6 +25,7 @@ type File struct {
 	writer  uint32 // the thread of the latest write
 	// paged says that a page has been asked for since there were no readers, and storable that a map could store to it.
 	paged, storable bool
+	heldMtime       int64
 	showsStores     bool // see NoteOthersStores
 
 	// See delegation.go.
@@ -68,11 +69,9 @@ type File struct {
 	untracked    uint64          // the latest load that is not in pages and may be in the kernel, or 0
 	invalidating bool
 
-	pinned        map[uint64]bool // by index; see pinned.go
-	stored        span            // has every page that was written back
-	droppedStores bool
-	readsAlone    bool // as of the latest eviction
-	evicting      bool // see evict.go
+	pinned     map[uint64]bool // by index; see pinned.go
+	readsAlone bool            // as of the latest eviction
+	evicting   bool            // see evict.go
 
 	padding padding
 
@@ -141,9 +140,8 @@ func (f *File) Close(reads bool) {
 		r.undelegated = true
 	}
 	f.paged, f.storable, f.showsStores, f.padding = false, false, false, padding{}
-	f.pinned = nil
+	f.pinned, f.heldMtime = nil, 0
 	f.forgetPages(f.serial)
-	f.stored, f.droppedStores = span{}, false
 	f.recall()
 }
 

@@ -2,7 +2,6 @@ package vfs
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 )
@@ -27,11 +26,7 @@ func (f *File) mayBePinned(offset uint64, data []byte) bool {
 // notePins is for pages that have been written back. Before Linux 6.16 they may have been dropped already.
 func (f *File) notePins(s span, pinned bool) {
 	var gone []uint64
-	f.stored = span{min(s.from, cmp.Or(f.stored, s).from), max(s.to, f.stored.to)}
 	for index := s.from; index < s.to; index++ {
-		if _, tracked := f.pages[index]; !tracked {
-			f.droppedStores = true
-		}
 		if !pinned {
 			delete(f.pinned, index)
 			continue
@@ -53,7 +48,6 @@ func (f *File) notePins(s span, pinned bool) {
 // as reclaimed only if no such call can have dropped it during the read.
 func (f *File) noteGone(indices []uint64) {
 	before := len(f.pinned)
-	f.droppedStores = f.droppedStores || slices.ContainsFunc(indices, f.stored.has)
 	for _, index := range indices {
 		delete(f.pinned, index)
 	}
@@ -63,21 +57,6 @@ func (f *File) noteGone(indices []uint64) {
 	if !f.evicting || f.table.kernel.MapsDropPages() && (f.readers > 1 || !f.readsAlone) {
 		f.table.client.LosePage(f.inode)
 	}
-}
-
-// WasStoredTo reports whether a page has been written back since the file had no readers.
-func (f *File) WasStoredTo() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.stored != span{}
-}
-
-// HasDroppedStores reports whether a page that was written back in that time may have left the kernel.
-func (f *File) HasDroppedStores() bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.eachHeld(f.pagesIn(f.stored), func(_ uint64, held []byte) { f.droppedStores = f.droppedStores || held == nil })
-	return f.droppedStores
 }
 
 func (f *File) pinnedIn(s span) []uint64 {

@@ -59,7 +59,7 @@ func (t *Table) Found(inode paddock.Inode, size uint64) (told uint64, lend bool)
 	case f.isPlain():
 		f.mayHave(size)
 		return size, f.unlanded == nil || f.has(size)
-	case f.least != f.most, f.mayBlockReplies():
+	case f.least != f.most, f.shunsDrops():
 		t.kernel.Expire(inode)
 	}
 	return f.least, f.has(size) && !f.padding.cachedReads

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -63,12 +64,23 @@ func (f *File) HasShrunkUnseen(known uint64) (size uint64, shrunk bool) {
 	return size, f.least > size && f.readers > f.opening && !f.paged && f.unlanded == nil && !f.table.client.Writes(f.inode)
 }
 
-// MayBlockReplies reports whether a reply with a new mtime would have its caller wait for a load, where no signal ends that.
-// The kernel drops the pages then.
-func (f *File) MayBlockReplies() bool {
+// ShunsDrops reports whether a reply must bring no new mtime, at which the kernel drops the pages.
+// Its caller would wait for a load, where no signal ends that. Or the pages may be stored to: a read may be filling them, or a write may have just copied to them.
+func (f *File) ShunsDrops() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.mayBlockReplies()
+	return f.shunsDrops()
 }
 
-func (f *File) mayBlockReplies() bool { return len(f.unanswered) > 0 }
+func (f *File) shunsDrops() bool { return len(f.unanswered) > 0 || f.storable }
+
+// HeldMtime is for a reply that the kernel must heed, and whose times no program sees. While the pages may be stored to, it returns the first that it was given.
+func (f *File) HeldMtime(mtime int64) int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.storable {
+		return mtime
+	}
+	f.heldMtime = cmp.Or(f.heldMtime, mtime)
+	return f.heldMtime
+}

@@ -81,6 +81,8 @@ type Kernel interface {
 	Missing(inode paddock.Inode, pages []uint64) []uint64
 	// ReadCache copies pages, up to the first that is missing. It locks none. See Quirks.ShowsUnfilled.
 	ReadCache(inode paddock.Inode, offset uint64, into []byte) int
+	// IsLocked reports whether the page at an offset within the size is locked.
+	IsLocked(inode paddock.Inode, offset uint64) bool
 	// Lock runs locked while it holds the inode's lock. It reports false if there is no way to the file.
 	Lock(inode paddock.Inode, locked func()) bool
 	// HasLeft reports whether the thread is seen to be done with the change that was last answered.
@@ -105,8 +107,8 @@ type Client interface {
 	// Writes reports whether the file is open for writing, or has bytes to publish.
 	Writes(paddock.Inode) bool
 	IsDirty(paddock.Inode) bool
-	// WasStoredOver reports whether the write-backs since the latest write may have changed the bytes at the offset, to others than these.
-	WasStoredOver(ctx context.Context, inode paddock.Inode, offset uint64, data []byte) bool
+	// HasBytes reports whether the file is seen to have those at the offset, as far as it goes.
+	HasBytes(ctx context.Context, inode paddock.Inode, offset uint64, data []byte) bool
 	IsCopying(paddock.Inode) bool
 	Publish(context.Context, paddock.Inode)
 	Between(inode paddock.Inode, thread uint32)

@@ -255,10 +255,7 @@ func (w *world) Mend(context.Context) error {
 	return nil
 }
 
-// WasStoredOver goes by the first byte, which is all that a store changes.
-func (w *world) WasStoredOver(_ context.Context, _ paddock.Inode, offset uint64, _ []byte) bool {
-	return offset == 0
-}
+func (w *world) HasBytes(context.Context, paddock.Inode, uint64, []byte) bool { return false }
 
 func (w *world) Expire(paddock.Inode) { w.say("expire") }
 
@@ -341,6 +338,10 @@ func (w *world) Lock(_ paddock.Inode, held func()) bool {
 	}
 	held()
 	return true
+}
+
+func (w *world) IsLocked(_ paddock.Inode, offset uint64) bool {
+	return locked(w, func() bool { return w.locked[offset/pageBytes] })
 }
 
 func (w *world) HasLeft(uint32) bool { return false }

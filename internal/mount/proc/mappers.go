@@ -1,0 +1,135 @@
+package proc
+
+import (
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// searchPatience is how long a search waits for a process that keeps its maps locked, as in an mmap(2) that waits for a write-back.
+const searchPatience = 20 * time.Millisecond
+
+// Storers finds the processes of the machine that have a writable shared map of a file. Callers that come together share a search.
+type Storers struct {
+	mu      sync.Mutex
+	next    *storerSearch // that has yet to begin
+	running sync.Mutex
+	stuck   sync.Map // has each process whose maps are still being read for an earlier search
+}
+
+type storerSearch struct {
+	once   sync.Once
+	mu     sync.Mutex
+	byFile map[File][]Thread
+	unread map[Thread]bool
+}
+
+// Of returns those that a search found which began after this call. It includes the processes whose maps it could not wait for.
+func (s *Storers) Of(file File) (processes []Thread) {
+	s.mu.Lock()
+	if s.next == nil {
+		s.next = &storerSearch{byFile: map[File][]Thread{}, unread: map[Thread]bool{}}
+	}
+	search := s.next
+	s.mu.Unlock()
+	search.once.Do(func() {
+		s.running.Lock()
+		defer s.running.Unlock()
+		s.mu.Lock()
+		s.next = nil
+		s.mu.Unlock()
+		s.run(search)
+	})
+	search.mu.Lock()
+	defer search.mu.Unlock()
+	for process := range search.unread {
+		processes = append(processes, process)
+	}
+	return append(processes, search.byFile[file]...)
+}
+
+// run goes on for as long as its workers get on. Each that is stuck is replaced.
+func (s *Storers) run(search *storerSearch) {
+	const workers = 4
+	all := Leaders()
+	for _, process := range all {
+		search.unread[process] = true
+	}
+	var taken, finished atomic.Int64
+	done := make(chan struct{})
+	work := func() {
+		for i := taken.Add(1) - 1; i < int64(len(all)); i = taken.Add(1) - 1 {
+			if _, stuck := s.stuck.LoadOrStore(all[i], nil); !stuck {
+				maps := all[i].writableMaps()
+				s.stuck.Delete(all[i])
+				search.note(all[i], maps)
+			}
+			if finished.Add(1) == int64(len(all)) {
+				close(done)
+			}
+		}
+	}
+	for before := int64(-1); before != finished.Load() || taken.Load() < int64(len(all)); {
+		if now := finished.Load(); before < 0 || before == now {
+			for range workers {
+				go work()
+			}
+		}
+		before = finished.Load()
+		select {
+		case <-done:
+			return
+		case <-time.After(searchPatience):
+		}
+	}
+}
+
+func (search *storerSearch) note(process Thread, maps []sharedMap) {
+	search.mu.Lock()
+	defer search.mu.Unlock()
+	delete(search.unread, process)
+	for _, m := range maps {
+		search.byFile[m.File] = append(search.byFile[m.File], process)
+	}
+}
+
+// writableMaps returns the shared ones. From Linux 6.11 it asks for just those, which takes a tenth of the time.
+func (t Thread) writableMaps() (maps []sharedMap) {
+	const request = 3<<30 | 104<<16 | 'f'<<8 | 17 // PROCMAP_QUERY
+	const writable, shared, orNext, fileBacked = 0x2, 0x8, 0x10, 0x20
+	fd, err := unix.Open("/proc/"+strconv.Itoa(int(t))+"/maps", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	file := os.NewFile(uintptr(fd), "maps")
+	defer file.Close()
+	for address := uint64(0); ; {
+		query := struct {
+			size, flags, address, from, to, mode, pageBytes, offset, inode uint64
+			major, minor                                                   uint32
+			_                                                              [3]uint64
+		}{size: 104, flags: writable | shared | orNext | fileBacked, address: address}
+		switch _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), request, uintptr(unsafe.Pointer(&query))); errno {
+		case 0:
+			maps, address = append(maps, sharedMap{File{unix.Mkdev(query.major, query.minor), query.inode}, query.from, query.to, query.offset}), query.to
+		case unix.ENOENT, unix.ESRCH:
+			return maps
+		default:
+			text, _ := io.ReadAll(file) // it is empty if the process has ended
+			var lines strings.Builder
+			for line := range strings.Lines(string(text)) {
+				if _, rest, _ := strings.Cut(line, " "); len(rest) > 3 && rest[1] == 'w' {
+					lines.WriteString(line)
+				}
+			}
+			return parseSharedMaps([]byte(lines.String()))
+		}
+	}
+}
