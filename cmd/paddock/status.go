@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/meta/check"
 	"github.com/paddockfs/paddock/internal/net/credential"
 	"github.com/paddockfs/paddock/internal/net/route"
@@ -45,6 +46,8 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 				open, _ := console.openBackup(command.Context(), leaderTimeout) // the survey reports a silent leader
 				openBackup <- open
 			}()
+			margin := make(chan *arena.Margin, 1)
+			go func() { margin <- console.askMargin(inTime) }()
 			go func() { surveyed <- settled(command.Context(), console.survey) }()
 			if _, err := reach(command.Context(), console.config, console.pool); err != nil {
 				return err
@@ -61,6 +64,7 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			go func() { speeds <- console.askSpeeds(inTime, status.Servers) }()
 			console.askVersions(inTime, status)
 			status.noteSlowServers(<-speeds)
+			status.Margin = status.marginWith(<-margin)
 			status.FoundLoss, status.Backup = <-foundLoss, <-openBackup
 			status.Trash = <-trash
 			status.adviseOnTrash()
@@ -132,6 +136,7 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 		return
 	}
 	fmt.Fprintf(w, "\nSpace:  %s of %s used\n", humanize.IBytes(s.UsedBytes), humanize.IBytes(s.CapacityBytes))
+	s.Margin.describe(w)
 	if s.Backup != nil {
 		fmt.Fprintln(w, "Backup:", s.Backup)
 	}

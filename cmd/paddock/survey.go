@@ -72,6 +72,8 @@ type status struct {
 	// Tolerance is nil while some partition's replicas are unknown.
 	Tolerance *tolerance `json:"outlasts,omitempty"`
 	fixedSets bool
+	// Margin is nil unless "paddock status" asks, and the leader answers.
+	Margin *marginStatus `json:"margin,omitempty"`
 	// Problems each say what is wrong, and what to do.
 	Problems []string `json:"problems"`
 }
