@@ -38,6 +38,7 @@ func kinds() []kind {
 		{name: "full-meta", weight: 1, inject: (*fault).fillMetaDisks, driven: true},
 		{name: "drain", weight: 3, inject: (*fault).drain, lacks: lacksSpare},
 		{name: "mid-move", weight: 1, inject: (*fault).midMove, lacks: lacksSpare},
+		{name: "mid-step", weight: 2, inject: (*fault).midStep, lacks: lacksSpareBlockServer},
 		{name: "replace", weight: 1, inject: (*fault).replace, lacks: lacksSpare, costly: true},
 		{name: "damage", weight: 1, inject: (*fault).damage, lacks: lacksRedundancy, costly: true},
 		{name: "rot", weight: 1, inject: (*fault).rot, lacks: lacksRedundancy, costly: true},
