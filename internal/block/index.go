@@ -90,6 +90,10 @@ func (h *holding) hold(r Range) {
 		if h.chunkOf(c) == 0 {
 			continue
 		}
+		if !h.dead.overlaps(part) {
+			h.heldBytes += h.held.add(part)
+			continue
+		}
 		for _, alive := range h.dead.gaps(part) {
 			h.heldBytes += h.held.add(alive)
 		}

@@ -98,7 +98,7 @@ func (v *volume) logPin(backup uint64) {
 	v.free(old.idle...)
 	if old.backup != 0 {
 		for arena, h := range v.holdings {
-			v.tidy(arena, h, wholeArena) // the pin kept them from being trimmed
+			v.tidyAll(arena, h) // the pin kept them from being trimmed
 		}
 	}
 }

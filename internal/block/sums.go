@@ -72,8 +72,12 @@ func (t *sumTable) remove(r Range) {
 
 // put replaces whatever the piece overlaps.
 func (t *sumTable) put(p pieceSum) {
-	t.remove(p.bytes())
 	i := int(p.from / sumSpanBytes)
+	if last := len(t.spans) - 1; i == last && len(t.spans[i]) > 0 && t.spans[i][len(t.spans[i])-1].to <= p.from { // as nearly all are
+		t.spans[i], t.count = append(t.spans[i], p), t.count+1
+		return
+	}
+	t.remove(p.bytes())
 	t.spans = append(t.spans, make([][]pieceSum, max(0, i+1-len(t.spans)))...)
 	at, _ := slices.BinarySearchFunc(t.spans[i], p, func(a, b pieceSum) int { return cmp.Compare(a.from, b.from) })
 	t.spans[i], t.count = slices.Insert(t.spans[i], at, p), t.count+1

@@ -87,6 +87,21 @@ func (v *volume) tidy(arena paddock.ArenaID, h *holding, r Range) {
 	}
 }
 
+// tidyAll is tidy for a whole arena. It passes over the gaps that are less than a page, which lie between any two pieces.
+func (v *volume) tidyAll(arena paddock.ArenaID, h *holding) {
+	next := uint64(0)
+	tidyUpTo := func(end uint64) {
+		if pages := (Range{roundUp(next, pageBytes), end / pageBytes * pageBytes}); pages.From < pages.To {
+			v.tidy(arena, h, pages)
+		}
+	}
+	for r := range h.held.parts(wholeArena) {
+		tidyUpTo(r.From)
+		next = r.To
+	}
+	tidyUpTo(uint64(len(h.chunks)) * chunkBytes)
+}
+
 func (v *volume) trimLater(c arenaCell, deadBytes uint64) {
 	if v.disk.Sparse() {
 		v.ragged.add(c, deadBytes, time.Now())

@@ -136,8 +136,9 @@ func (v *volume) load(filesystem, name string) (err error) {
 	}
 	v.log(markRecord(randomID()))
 	for arena, h := range v.holdings {
-		v.tidy(arena, h, wholeArena) // the last run may have left trimming undone
+		v.tidyAll(arena, h) // the last run may have left trimming undone
 	}
+	v.rewriteAt += 2 * (v.records() * recordBytes / chunkBytes)
 	return v.measureFree()
 }
 
