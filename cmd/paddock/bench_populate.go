@@ -16,15 +16,19 @@ import (
 
 func newPopulateCommand() *cobra.Command {
 	var (
-		target target
-		output output
-		files  int64
+		target    target
+		output    output
+		files     int64
+		realistic bool
 	)
 	command := &cobra.Command{
 		Use:   "populate --dir DIR --files N",
-		Short: "Bulk-load a Paddock filesystem with small files, under /archive",
+		Short: "Bulk-load a Paddock filesystem with files, under /archive",
 		Long: `Populate fills a running filesystem with files of a few bytes each, on all partitions at once.
-It needs no mount. If it is cut short, run it again with the same number to finish.`,
+It needs no mount. If it is cut short, run it again with the same number to finish.
+
+With --realistic the files have a studio's sizes, 5 MB on average. Their bytes are holes in the block servers'
+sparse files, so they take no room until a rebuild, a drain or a repack copies them. Use it only for benchmarks.`,
 		Example: "  paddock bench populate --dir /tmp/farm --files 3000000",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -36,10 +40,14 @@ It needs no mount. If it is cut short, run it again with the same number to fini
 				return err
 			}
 			defer console.close()
+			form := populate.Tiny
+			if realistic {
+				form = populate.Realistic
+			}
 			var made atomic.Int64
 			began, done := time.Now(), make(chan error)
 			go func() {
-				done <- populate.Run(command.Context(), console.router, console.pool, files, &made, newLoggerFrom(slog.LevelWarn))
+				done <- populate.Run(command.Context(), console.router, console.pool, files, form, &made, newLoggerFrom(slog.LevelWarn))
 			}()
 			if err := watchPopulate(done, &made, files); err != nil {
 				return err
@@ -56,6 +64,7 @@ It needs no mount. If it is cut short, run it again with the same number to fini
 	target.addFlags(command)
 	output.addFlags(command)
 	command.Flags().Int64Var(&files, "files", 0, "how many files to make")
+	command.Flags().BoolVar(&realistic, "realistic", false, "give the files a studio's sizes, extents and arenas")
 	return command
 }
 

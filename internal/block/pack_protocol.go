@@ -3,11 +3,12 @@ package block
 import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple PackRequest ResumRequest Pieces
+//msgp:vartuple PackRequest ResumRequest Pieces ZerosRequest
 
 // The calls by which room is reclaimed beside the data, so that no file's bytes pass through a metadata server.
 var (
@@ -17,6 +18,16 @@ var (
 	// Resum checks a piece against its checksums, and returns some parts of it as pieces with checksums of their own.
 	Resum = upkeep[ResumRequest, Pieces](236, "Resum")
 )
+
+// WriteZeros is a Write of many pieces of zeros, which are left as holes. Only a server on a sparse file takes it.
+var WriteZeros = upkeep[ZerosRequest, wire.Empty](237, "WriteZeros")
+
+// A ZerosRequest has pieces in order, each of which begins on a page.
+type ZerosRequest struct {
+	Arena  paddock.ArenaID
+	Token  paddock.Token
+	Pieces []Range
+}
 
 // A PackRequest names pieces that fit in one Write with their notes, and where they are to go.
 type PackRequest struct {

@@ -258,3 +258,100 @@ func (z *ResumRequest) Msgsize() (s int) {
 	}
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ZerosRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Arena.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Arena")
+		return
+	}
+	o, err = z.Token.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Token")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pieces)))
+	for za0001 := range z.Pieces {
+		o, err = z.Pieces[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pieces", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ZerosRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Arena.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arena")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Token.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Token")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pieces")
+			return
+		}
+		if zb0002 > z803d29f3limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Pieces) >= int(zb0002) {
+			z.Pieces = (z.Pieces)[:zb0002]
+		} else {
+			z.Pieces = make([]Range, zb0002)
+		}
+		for za0001 := range z.Pieces {
+			bts, err = z.Pieces[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pieces", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ZerosRequest) Msgsize() (s int) {
+	s = 1 + z.Arena.Msgsize() + z.Token.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Pieces {
+		s += z.Pieces[za0001].Msgsize()
+	}
+	return
+}

@@ -190,6 +190,7 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 	Merge.Handle(w, s.merge)
 	Pack.Handle(w, s.pack)
 	Resum.Handle(w, s.resum)
+	WriteZeros.Handle(w, s.writeZeros)
 	Verify.Handle(w, s.verify)
 	Mend.Handle(w, s.mend)
 	Digest.Handle(w, s.digest)

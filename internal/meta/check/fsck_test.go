@@ -132,7 +132,7 @@ func TestALossIsListedUntilTheFileIsReplaced(t *testing.T) {
 
 func (f *farm) populate(files int64) {
 	f.Helper()
-	f.Must(populate.Run(f.Context(), f.router, f.pool, files, new(atomic.Int64), nil))
+	f.Must(populate.Run(f.Context(), f.router, f.pool, files, populate.Tiny, new(atomic.Int64), nil))
 }
 
 func TestAPopulatedFilesystemIsSoundEvenIfItIsLoadedTwice(t *testing.T) {
@@ -169,6 +169,20 @@ func TestFsckVerifiesEveryPieceOnASlowDisk(t *testing.T) {
 		}
 		if report := f.fsck(check.Options{VerifyData: true}); len(report.Findings) != 1 {
 			t.Errorf("the last piece is rotten, and fsck found:%s", findingsOf(report))
+		}
+	})
+}
+
+func TestARealisticLoadIsSoundAndReadsAsZeros(t *testing.T) {
+	withFarm(t, 1, func(f *farm) {
+		f.Must(populate.Run(f.Context(), f.router, f.pool, 30, populate.Realistic, new(atomic.Int64), nil))
+		got, err := f.mount.ReadFile("archive/show00/seq00/shot0000/anim/v001/beauty/beauty.1030.exr")
+		if err != nil || len(got) < 5_000_000 || slices.Max(got) != 0 {
+			t.Fatalf("read %d bytes, with error %v", len(got), err)
+		}
+		f.unmount()
+		if report := f.fsck(check.Options{VerifyData: true}); report.Problems > 0 || report.Files != 30+9 {
+			t.Fatalf("%d files, and:%s", report.Files, findingsOf(report))
 		}
 	})
 }

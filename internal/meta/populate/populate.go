@@ -2,7 +2,7 @@
 //
 // The tree is /archive/show/sequence/shot/department/version/layer/frame. The
 // upper directories are made as any others are, and so are spread over the
-// partitions. Each shot is one write and one transaction, in its sequence's
+// partitions. Each shot is stored and then is one transaction, in its sequence's
 // partition. So the filesystem is sound at every moment, and a load that was cut
 // short is finished by running it again.
 package populate
@@ -37,15 +37,28 @@ type loader struct {
 	lease  *lease.Lease
 	writer *data.Writer
 	made   *atomic.Int64
+	pool   *wire.Pool
+	log    *slog.Logger
+	form   Form
 }
 
+// A Form says what the files hold.
+type Form int
+
+const (
+	// Tiny files have a few bytes each, and no two the same.
+	Tiny Form = iota
+	// Realistic files have a studio's sizes, 5 MB on average, and so its numbers of extents and arenas. They hold zeros, which take no room.
+	Realistic
+)
+
 // Run makes the files, and counts them in made as it goes.
-func Run(ctx context.Context, router *route.Router, pool *wire.Pool, files int64, made *atomic.Int64, log *slog.Logger) error {
+func Run(ctx context.Context, router *route.Router, pool *wire.Pool, files int64, form Form, made *atomic.Int64, log *slog.Logger) error {
 	held, err := lease.Take(ctx, router, lease.Request{Name: "populate", Purpose: schema.ForUpkeep, Log: log})
 	if err != nil {
 		return err
 	}
-	l := &loader{router, held, data.NewWriter(held, router, pool, log), made}
+	l := &loader{router, held, data.NewWriter(held, router, pool, log), made, pool, log, form}
 	err = l.archive(ctx, files)
 	l.writer.Close()
 	if left := held.Leave(ctx); err == nil {
@@ -93,19 +106,30 @@ func (l *loader) mkdir(ctx context.Context, parent paddock.Inode, name string) (
 }
 
 func (l *loader) sequence(ctx context.Context, dir paddock.Inode, firstShot, files int64) error {
+	var shots []shot
 	for n := firstShot; n < firstShot+shotsPerSequence && n*filesPerShot < files; n++ {
-		s := shot{Number: uint64(n), Files: int(min(files-n*filesPerShot, filesPerShot))}
+		shots = append(shots, shot{Number: uint64(n), Files: int(min(files-n*filesPerShot, filesPerShot))})
+	}
+	if l.form == Realistic {
+		return l.realisticSequence(ctx, dir, shots)
+	}
+	for _, s := range shots {
 		written, err := l.writer.Store(ctx, s.contents())
 		if err != nil {
 			return err
 		}
-		_, err = route.Call(ctx, l.router, dir.Partition(), plant, &plantRequest{
-			Dir: dir, Shot: s, Epoch: l.lease.Epoch(), Token: written.Token, Arena: written.Piece.Arena, Offset: written.Piece.Offset,
-		})
+		err = l.plant(ctx, &plantRequest{Dir: dir, Shot: s, Epoch: l.lease.Epoch(), Token: written.Token, Arena: written.Piece.Arena, Offset: written.Piece.Offset})
 		if l.writer.Settle(written); err != nil {
 			return err
 		}
-		l.made.Add(int64(s.Files))
 	}
 	return nil
+}
+
+func (l *loader) plant(ctx context.Context, request *plantRequest) error {
+	_, err := route.Call(ctx, l.router, request.Dir.Partition(), plant, request)
+	if err == nil {
+		l.made.Add(int64(request.Shot.Files))
+	}
+	return err
 }

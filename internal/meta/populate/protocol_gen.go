@@ -6,11 +6,73 @@ import (
 	"github.com/tinylib/msgp/msgp"
 )
 
+// Size limits for msgp deserialization
+const (
+	za60609bdlimitArrays = 65536
+)
+
+// MarshalMsg implements msgp.Marshaler
+func (z *place) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Arena.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Arena")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Offset)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *place) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Arena.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arena")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *place) Msgsize() (s int) {
+	s = 1 + z.Arena.Msgsize() + msgp.Uint64Size
+	return
+}
+
 // MarshalMsg implements msgp.Marshaler
 func (z *plantRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -36,6 +98,17 @@ func (z *plantRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Offset)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Places)))
+	for za0001 := range z.Places {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Places[za0001].Arena.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Places", za0001, "Arena")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Places[za0001].Offset)
+	}
 	return
 }
 
@@ -122,6 +195,57 @@ func (z *plantRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Places")
+			return
+		}
+		if zb0003 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Places) >= int(zb0003) {
+			z.Places = (z.Places)[:zb0003]
+		} else {
+			z.Places = make([]place, zb0003)
+		}
+		for za0001 := range z.Places {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Places", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Places[za0001].Arena.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Places", za0001, "Arena")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Places[za0001].Offset, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Places", za0001, "Offset")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -136,7 +260,10 @@ func (z *plantRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *plantRequest) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + 1 + msgp.Uint64Size + msgp.IntSize + z.Epoch.Msgsize() + z.Token.Msgsize() + z.Arena.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Dir.Msgsize() + 1 + msgp.Uint64Size + msgp.IntSize + z.Epoch.Msgsize() + z.Token.Msgsize() + z.Arena.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Places {
+		s += 1 + z.Places[za0001].Arena.Msgsize() + msgp.Uint64Size
+	}
 	return
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
@@ -55,7 +56,7 @@ func Serve(server *wire.Server, s *store.Store) {
 		if !s.Leads(p) {
 			return nil, paddock.ErrNotLeader
 		}
-		if request.Shot.Files < 1 || request.Shot.Files > filesPerShot {
+		if request.Shot.Files < 1 || request.Shot.Files > filesPerShot || len(request.Places) > 0 && len(request.Places) != request.Shot.realisticPieces() {
 			return nil, syscall.EINVAL
 		}
 		// The numbers are set aside first, so that the large transactions read nothing that another writes.
@@ -68,7 +69,7 @@ func Serve(server *wire.Server, s *store.Store) {
 			return nil, err
 		}
 		return nil, s.Update(ctx, p, func(tx kv.Tx) error {
-			g := gardener{plantRequest: request, tx: tx, next: paddock.MakeInode(p, first), offset: request.Offset, now: time.Now().UnixNano()}
+			g := gardener{plantRequest: request, tx: tx, next: paddock.MakeInode(p, first), now: time.Now().UnixNano(), digests: schema.DigestChanges{Tx: tx, Partition: p}}
 			return g.plant()
 		})
 	})
@@ -77,11 +78,13 @@ func Serve(server *wire.Server, s *store.Store) {
 // A gardener writes the rows that mkdir, create and publish would have, without reading what they read.
 type gardener struct {
 	*plantRequest
-	tx       kv.Tx
-	next     paddock.Inode
-	offset   uint64
-	now      int64
-	digest   int64
+	tx   kv.Tx
+	next paddock.Inode
+	now  int64
+	// pieces and bytes count what has been planted.
+	pieces   int
+	bytes    int64
+	digests  schema.DigestChanges
 	files    int
 	contents []byte
 }
@@ -103,8 +106,8 @@ func (g *gardener) plant() error {
 	g.tx.Max(schema.ChangeTimeKey(g.Dir), g.now)
 	g.tx.Add(schema.SubdirectoriesKey(g.Dir), 1)
 	g.tx.Add(schema.InodeCount.Key(p), int64(g.next-first))
-	g.tx.Add(schema.OwnedBytes.Key(p), int64(g.offset-g.Offset))
-	g.tx.Add(schema.DigestKey(p, g.Arena), g.digest)
+	g.tx.Add(schema.OwnedBytes.Key(p), g.bytes)
+	g.digests.Flush()
 	return nil
 }
 
@@ -160,12 +163,30 @@ func (g *gardener) directory(parent paddock.Inode, name string, below [][]string
 }
 
 func (g *gardener) file(dir paddock.Inode, name string) schema.Usage {
-	g.contents = g.Shot.appendContents(g.contents[:0], g.files)
-	length := uint32(len(g.contents))
-	id := g.node(dir, name, schema.Inode{Mode: fileMode, Size: uint64(length), Allocated: uint64(length), Version: 1})
-	piece := schema.Piece{Arena: g.Arena, Offset: g.offset, Length: length, Sums: schema.Sums(g.contents)}
-	schema.Put(g.tx, schema.ExtentKey(id, uint64(length)), &schema.Extent{Length: length, Piece: piece})
-	schema.Put(g.tx, schema.OwnerKey(id.Partition(), g.Arena, g.offset), &schema.Owner{Inode: id, Length: length, Live: length})
-	g.files, g.offset, g.digest = g.files+1, piece.End(), g.digest+piece.Digest(int64(length))
-	return schema.Usage{Bytes: int64(length), Files: 1}
+	pieces, size := g.nextPieces(), uint64(0)
+	for _, piece := range pieces {
+		size += uint64(piece.Length)
+	}
+	id, start := g.node(dir, name, schema.Inode{Mode: fileMode, Size: size, Allocated: size, Version: 1}), uint64(0)
+	for _, piece := range pieces {
+		e := &schema.Extent{Start: start, Length: piece.Length, Piece: piece}
+		schema.Put(g.tx, schema.ExtentKey(id, e.End()), e)
+		schema.Put(g.tx, schema.OwnerKey(id.Partition(), piece.Arena, piece.Offset), &schema.Owner{Inode: id, Start: start, Length: piece.Length, Live: piece.Length})
+		g.digests.Count(&piece, int64(piece.Length))
+		start = e.End()
+	}
+	g.files, g.pieces, g.bytes = g.files+1, g.pieces+len(pieces), g.bytes+int64(size)
+	return schema.Usage{Bytes: int64(size), Files: 1}
+}
+
+func (g *gardener) nextPieces() (pieces []schema.Piece) {
+	if len(g.Places) == 0 {
+		g.contents = g.Shot.appendContents(g.contents[:0], g.files)
+		return []schema.Piece{{Arena: g.Arena, Offset: g.Offset + uint64(g.bytes), Length: uint32(len(g.contents)), Sums: schema.Sums(g.contents)}}
+	}
+	for i, length := range g.Shot.pieceLengths(g.files) {
+		at := g.Places[g.pieces+i]
+		pieces = append(pieces, schema.Piece{Arena: at.Arena, Offset: at.Offset, Length: length, Sums: block.ZeroSums(int(length))})
+	}
+	return pieces
 }
