@@ -36,6 +36,7 @@ None of those was built.
 - We thought the second between an overwrite and its split too short to matter to a salvage. `salvage-runbook-ends-after-a-degraded-compaction` truncates files just before it copies the metadata, and lost them.
   Fsck now finds the parts, in place or by their notes. A piece is split before it is moved, so that no split discards a note that an unchanged file needs.
 - On a full device the first version left a destination at its first `ENOSPC`. What its other calls had written then lay in the reserve until the round ended, and 2 files fitted where 19 had been deleted. A call now waits for room in place.
+- Several arenas could read from one source at once, with all their calls. At a low rate those timed out, and their retries used up the rate, for ever. A source now serves one move at a time, two loads deep.
 - The first version went on to the next arena after a failure. With a backup pinning full disks each arena waited in turn, and a repack took six minutes. The simulation's new mix found it in 40 schedules.
 
 ## What it costs

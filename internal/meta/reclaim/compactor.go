@@ -59,6 +59,8 @@ type round struct {
 	// tight admits one of the arenas whose servers have little room, and each of relocating one transaction in its partition.
 	tight      chan struct{}
 	relocating []chan struct{}
+	// sources has, for the address of each block server, a channel that admits one move from it.
+	sources sync.Map
 	// recorded has the keys of the compactions that it has stored.
 	recorded     sync.Map
 	destinations destinations

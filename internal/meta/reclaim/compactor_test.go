@@ -79,3 +79,31 @@ func TestADeviceEndsWithinAQuarterOfItsLiveData(t *testing.T) {
 		expectFile(c, b, "1", contents(1, length))
 	})
 }
+
+func TestManyArenasOnOneSlowSourceAreAllCompacted(t *testing.T) {
+	shape := sim.Usual()
+	shape.LogLevel, shape.Block, shape.Mounts = slog.LevelError, 8, 8
+	sim.Run(t, shape, func(c *sim.Cluster) {
+		c.AwaitHealth()
+		restart := sim.Together(c.Blocks, (*sim.Node).Kill)
+		for _, b := range c.Blocks {
+			b.MergeBytesPerSecond = 1 << 20
+		}
+		restart()
+		c.AwaitHealth()
+		restart = sim.Together(c.Blocks[copies:], (*sim.Node).Kill)
+		time.Sleep(2 * time.Second)
+		data := contents(1, 5<<20)
+		for _, m := range c.Mounts {
+			c.Must(m.WriteFile(m.Name, data))
+		}
+		restart()
+		c.AwaitHealth()
+		router, _ := c.Admin()
+		began := time.Now()
+		// Each byte is sent twice, by one of two servers.
+		if moved, err := reclaim.Repack(c.Context(), router); err != nil || int(moved) < shape.Mounts*len(data) || time.Since(began) > 3*time.Minute {
+			t.Errorf("%d bytes moved in %v; error %v", moved, time.Since(began), err)
+		}
+	})
+}

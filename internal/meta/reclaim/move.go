@@ -25,6 +25,7 @@ const (
 	// A move is one transaction. Its bytes fit in any arena that is lent.
 	piecesPerMove = 256
 	bytesPerMove  = 6 << 20
+	loadsAtOnce   = 2
 	movePatience  = 30 * time.Second
 	// packPatience outlasts the time that a block server gives its source.
 	packPatience = 20 * time.Second
@@ -57,6 +58,8 @@ func (r *round) takeDestination(ctx context.Context, bytes uint64) (*destination
 	}
 	request := &api.TakeArenaRequest{Epoch: r.epoch, Avoid: slices.Clone(d.avoid)}
 	d.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, movePatience)
+	defer cancel()
 	to, err := route.Call(ctx, r.store.Router(), paddock.Control, api.TakeArena, request)
 	if err == nil {
 		to.Start = schema.AlignToPage(to.Start)
@@ -80,8 +83,6 @@ func (d *destinations) blame(addr string) {
 
 // move takes each piece from the first copy that has it sound. One that is sound nowhere stays, and is the scrubber's business.
 func (r *round) move(ctx context.Context, s *source, p paddock.Partition, pieces []block.Range) error {
-	ctx, cancel := context.WithTimeout(ctx, movePatience)
-	defer cancel()
 	for i := 0; i < len(s.addrs) && len(pieces) > 0; i++ {
 		moves, err := r.copyPatiently(ctx, s.addrs[(i+int(s.id%64))%len(s.addrs)], s.id, pieces)
 		if err != nil {
@@ -90,11 +91,8 @@ func (r *round) move(ctx context.Context, s *source, p paddock.Partition, pieces
 		if len(moves) == 0 {
 			continue
 		}
-		if err := r.recordCompaction(ctx, s.id, moves[0].To.Piece.Arena); err != nil {
-			return err
-		}
-		done := map[uint64]bool{}
-		if err := inHalves(moves, func(some []move) error { return r.repoint(ctx, p, s.id, some, done) }); err != nil {
+		done, err := r.commit(ctx, p, s.id, moves)
+		if err != nil {
 			return err
 		}
 		movedBytes := block.TotalLength(pieces)
@@ -107,9 +105,25 @@ func (r *round) move(ctx context.Context, s *source, p paddock.Partition, pieces
 	return nil
 }
 
+// commit returns the offsets of the pieces that need no other try.
+func (r *round) commit(ctx context.Context, p paddock.Partition, from paddock.ArenaID, moves []move) (done map[uint64]bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, movePatience)
+	defer cancel()
+	if err := r.recordCompaction(ctx, from, moves[0].To.Piece.Arena); err != nil {
+		return nil, err
+	}
+	done = map[uint64]bool{}
+	return done, inHalves(moves, func(some []move) error { return r.repoint(ctx, p, from, some, done) })
+}
+
 // copyPatiently tries other destinations until one takes the pieces. If none does, it would be the same for every arena.
 func (r *round) copyPatiently(ctx context.Context, addr string, from paddock.ArenaID, pieces []block.Range) ([]move, error) {
+	// A source keeps to its rate. If more waited there, they would time out, and their tries would use up that rate.
+	turn, _ := r.sources.LoadOrStore(addr, make(chan struct{}, 1))
+	turn.(chan struct{}) <- struct{}{}
+	defer func() { <-turn.(chan struct{}) }()
 	loads, bytes := loadsOf(pieces)
+	giveUpAt := time.Now().Add(movePatience)
 	for pause := retryPause; ; pause = min(2*pause, time.Second) {
 		to, err := r.takeDestination(ctx, bytes)
 		if err == nil {
@@ -119,7 +133,7 @@ func (r *round) copyPatiently(ctx context.Context, addr string, from paddock.Are
 				return moves, nil
 			}
 		}
-		if errors.Is(err, paddock.ErrFenced) || !wait.For(ctx, pause) {
+		if errors.Is(err, paddock.ErrFenced) || r.isStuck.Load() || time.Now().After(giveUpAt) || !wait.For(ctx, pause) {
 			r.isStuck.Store(true)
 			return nil, err
 		}
@@ -145,11 +159,10 @@ func loadsOf(pieces []block.Range) (loads []load, end uint64) {
 	return loads, schema.AlignToPage(end)
 }
 
-// copyTo has every copy of the destination fetch the loads, all at once. It returns the pieces that they all got alike.
+// copyTo has every copy of the destination fetch the loads. It returns the pieces that they all got alike.
 func (r *round) copyTo(ctx context.Context, to *destination, source string, from paddock.ArenaID, loads []load) (moves []move, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, packPatience)
-	defer cancel()
-	var calls errgroup.Group
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(loadsAtOnce * len(to.Addrs))
 	replies := make([][]*block.Pieces, len(loads))
 	for i, l := range loads {
 		request := &block.PackRequest{Arena: to.Arena, Token: to.Token, Offset: to.Start + l.at, Source: source, Originals: block.ArenaRanges{Arena: from, Ranges: l.pieces}}
@@ -159,7 +172,7 @@ func (r *round) copyTo(ctx context.Context, to *destination, source string, from
 				if replies[i][j], err = r.pack(ctx, addr, request); err == nil && len(replies[i][j].Pieces) != len(l.pieces) {
 					err = paddock.ErrCorrupt
 				}
-				if err != nil && !errors.Is(err, paddock.ErrBadToken) { // that one is well, and has restarted
+				if err != nil && ctx.Err() == nil && !errors.Is(err, paddock.ErrBadToken) { // that one is well, and has restarted
 					r.destinations.blame(addr)
 				}
 				return err
@@ -196,6 +209,8 @@ func (r *round) copyTo(ctx context.Context, to *destination, source string, from
 // pack waits a little for room, since that of what has just moved is on its way back. To
 // go elsewhere at once would leave what the other calls have written as orphans, in that room.
 func (r *round) pack(ctx context.Context, addr string, request *block.PackRequest) (*block.Pieces, error) {
+	ctx, cancel := context.WithTimeout(ctx, packPatience)
+	defer cancel()
 	for giveUpAt := time.Now().Add(roomPatience); ; {
 		reply, err := block.Pack.Call(ctx, r.pool.To(addr), request)
 		if !errors.Is(err, syscall.ENOSPC) || time.Now().After(giveUpAt) || !wait.For(ctx, deadPause) {
