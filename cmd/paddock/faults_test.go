@@ -215,6 +215,9 @@ func TestStatusIsHonestWhileServersArePaused(t *testing.T) {
 	if len(first.Partitions) != 4 || len(first.Partitions[0].Replicas) != 3 || first.CapacityBytes == 0 || first.Live("mount1") == 0 {
 		t.Errorf("got %+v", first)
 	}
+	clustertest.Eventually(t, "any server is safe to stop", func() bool {
+		return strings.Contains(c.Run("status").Stdout, "survives 1 more failure, and metadata 1; it is safe to stop any one server\n")
+	})
 	c.Pause(first.Leader)
 	second := c.Status()
 	if second.Leader == first.Leader || second.Live("mount1") == 0 || !strings.Contains(fmt.Sprint(second.Problems), first.Leader+" does not answer") {

@@ -59,10 +59,9 @@ type round struct {
 	// tight admits one of the arenas whose servers have little room, and each of relocating one transaction in its partition.
 	tight      chan struct{}
 	relocating []chan struct{}
-	// sources has, for the address of each block server, a channel that admits one move from it.
-	sources sync.Map
 	// recorded has the keys of the compactions that it has stored.
 	recorded     sync.Map
+	sources      sources
 	destinations destinations
 }
 
@@ -103,6 +102,7 @@ func (c *compactor) runRound(ctx context.Context, name string, arenas []paddock.
 	}
 	defer held.Leave(ctx)
 	r := &round{compactor: c, epoch: held.Epoch(), endsAt: time.Now().Add(roundTime), tight: make(chan struct{}, 1)}
+	r.sources.arenas, r.sources.turns = map[string]int{}, map[string]chan struct{}{}
 	for range c.store.Partitions() {
 		r.relocating = append(r.relocating, make(chan struct{}, 1))
 	}
@@ -155,6 +155,10 @@ func (r *round) empty(ctx context.Context, id paddock.ArenaID) error {
 			}
 		}
 	}
+	if len(s.addrs) == 0 {
+		return nil
+	}
+	defer r.sources.prefer(s.addrs)()
 	if !r.eager && !isRemnant(l.Arenas[id], block.TotalLength(s.wanted)) {
 		s.wanted = wastefulRuns(s.wanted, grain)
 	}

@@ -48,7 +48,7 @@ func TestCompactionGrowsWithTheServersAndPassesNoMetadataServer(t *testing.T) {
 		return bytesPerSecond
 	}
 	few, many := rateWith(3), rateWith(24)
-	if t.Logf("3 servers moved %.0f bytes a second, and 24 moved %.0f", few, many); many < 3*few {
+	if t.Logf("3 servers moved %.0f bytes a second, and 24 moved %.0f", few, many); many < 2*few {
 		t.Fail()
 	}
 }

@@ -35,6 +35,36 @@ const (
 	retryPause = 100 * time.Millisecond
 )
 
+// sources shares out the reading among the block servers, by address.
+type sources struct {
+	mu sync.Mutex
+	// arenas counts those that are being emptied from each, and turns admit one move.
+	arenas map[string]int
+	turns  map[string]chan struct{}
+}
+
+// prefer puts the least busy of an arena's servers first, and counts the arena against it until done.
+func (s *sources) prefer(addrs []string) (done func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	slices.SortStableFunc(addrs, func(a, b string) int { return s.arenas[a] - s.arenas[b] })
+	s.arenas[addrs[0]]++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.arenas[addrs[0]]--
+	}
+}
+
+func (s *sources) turnAt(addr string) chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.turns[addr] == nil {
+		s.turns[addr] = make(chan struct{}, 1)
+	}
+	return s.turns[addr]
+}
+
 // A destination is a tenure of the compactor's, with Start where the next piece goes.
 type destination = api.TakeArenaReply
 
@@ -84,7 +114,7 @@ func (d *destinations) blame(addr string) {
 // move takes each piece from the first copy that has it sound. One that is sound nowhere stays, and is the scrubber's business.
 func (r *round) move(ctx context.Context, s *source, p paddock.Partition, pieces []block.Range) error {
 	for i := 0; i < len(s.addrs) && len(pieces) > 0; i++ {
-		moves, err := r.copyPatiently(ctx, s.addrs[(i+int(s.id%64))%len(s.addrs)], s.id, pieces)
+		moves, err := r.copyPatiently(ctx, s.addrs[i], s.id, pieces)
 		if err != nil {
 			return err
 		}
@@ -119,9 +149,9 @@ func (r *round) commit(ctx context.Context, p paddock.Partition, from paddock.Ar
 // copyPatiently tries other destinations until one takes the pieces. If none does, it would be the same for every arena.
 func (r *round) copyPatiently(ctx context.Context, addr string, from paddock.ArenaID, pieces []block.Range) ([]move, error) {
 	// A source keeps to its rate. If more waited there, they would time out, and their tries would use up that rate.
-	turn, _ := r.sources.LoadOrStore(addr, make(chan struct{}, 1))
-	turn.(chan struct{}) <- struct{}{}
-	defer func() { <-turn.(chan struct{}) }()
+	turn := r.sources.turnAt(addr)
+	turn <- struct{}{}
+	defer func() { <-turn }()
 	loads, bytes := loadsOf(pieces)
 	giveUpAt := time.Now().Add(movePatience)
 	for pause := retryPause; ; pause = min(2*pause, time.Second) {
