@@ -1,8 +1,7 @@
 package proc
 
 import (
-	"io"
-	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -58,7 +57,7 @@ func (s *Storers) Of(file File) (processes []Thread) {
 // run goes on for as long as its workers get on. Each that is stuck is replaced.
 func (s *Storers) run(search *storerSearch) {
 	const workers = 4
-	all := Leaders()
+	all := userProcesses()
 	for _, process := range all {
 		search.unread[process] = true
 	}
@@ -91,6 +90,18 @@ func (s *Storers) run(search *storerSearch) {
 	}
 }
 
+// userProcesses leaves out the kernel's threads, which are most of a machine's.
+func userProcesses() []Thread {
+	const kthreadd Thread = 2
+	all, kernels := Leaders(), map[Thread]bool{}
+	if InFirstNamespace() {
+		for _, child := range kthreadd.children() { // a helper program that the kernel has started is among them, and has no mount's files
+			kernels[child] = true
+		}
+	}
+	return slices.DeleteFunc(all, func(process Thread) bool { return kernels[process] })
+}
+
 func (search *storerSearch) note(process Thread, maps []sharedMap) {
 	search.mu.Lock()
 	defer search.mu.Unlock()
@@ -108,8 +119,7 @@ func (t Thread) writableMaps() (maps []sharedMap) {
 	if err != nil {
 		return nil
 	}
-	file := os.NewFile(uintptr(fd), "maps")
-	defer file.Close()
+	defer unix.Close(fd)
 	for address := uint64(0); ; {
 		query := struct {
 			size, flags, address, from, to, mode, pageBytes, offset, inode uint64
@@ -122,9 +132,8 @@ func (t Thread) writableMaps() (maps []sharedMap) {
 		case unix.ENOENT, unix.ESRCH:
 			return maps
 		default:
-			text, _ := io.ReadAll(file) // it is empty if the process has ended
 			var lines strings.Builder
-			for line := range strings.Lines(string(text)) {
+			for line := range strings.Lines(string(t.read("maps"))) {
 				if _, rest, _ := strings.Cut(line, " "); len(rest) > 3 && rest[1] == 'w' {
 					lines.WriteString(line)
 				}

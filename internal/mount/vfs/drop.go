@@ -11,6 +11,9 @@ import (
 	"github.com/paddockfs/paddock/internal/client/delegation"
 )
 
+// A drop writes its pages back one by one, and each write-back looks for direct reads. So more than fewWriteBacks are first written back together.
+const fewWriteBacks = 4
+
 var errYielded = errors.New("a request that holds the inode's lock goes first")
 
 // Drop returns once the kernel has written back and dropped the pages. Its caller may hold the inode's lock, or not.
@@ -123,7 +126,13 @@ func (f *File) letThrough(l *load) {
 func (f *File) invalidate() {
 	serial := f.serial
 	f.invalidating = true
-	f.spawn(func() { f.table.kernel.Invalidate(f.inode) }, func() {
+	many := f.storable && len(f.pages) > fewWriteBacks
+	f.spawn(func() {
+		if many {
+			f.table.kernel.WriteBack(f.inode)
+		}
+		f.table.kernel.Invalidate(f.inode)
+	}, func() {
 		f.invalidating = false
 		f.forgetPages(serial)
 	})
