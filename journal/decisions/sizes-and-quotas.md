@@ -55,7 +55,8 @@ So a server now hurries the totals and looks again before it refuses (`TestRoomT
 | Rename in its directory | 0 | 0 | 0 |
 | Unlink | 2 additions | 0 | 0 |
 
-An inode's record grows by about 16 bytes. fsck reads the inodes once more, and its coordinator keeps about 100 bytes for each directory.
+An inode's record grows by about 16 bytes. fsck's coordinator keeps about 100 bytes for each directory.
+At first fsck read every inode a second time for the totals, which was about 10 s of 40 s at 20 million files. It now sums them in its first reading, and reads again only if something is wrong. That was not timed again.
 
 The main job, on a 32-core machine with 32 mounts and 4 partitions. Each run had a first phase with no quota, and a second beneath three nested quotas with a fourth full elsewhere, each of 5 s and 10 s. The program without the feature ran the same two phases.
 
@@ -76,7 +77,6 @@ That share grows with the square of the number of partitions, up to the number o
 
 ## What is left
 
-- fsck's step for the totals reads the inodes a second time. Its shares could ride on the first reading.
 - The scrubber does not check totals, so one that damage has made wrong stays so until an offline fsck.
 - A store to a map is never refused, so a job that makes a huge sparse file before its quota is full can fill it.
 - Nothing limits what a job puts in the trash.

@@ -45,6 +45,8 @@ type checker struct {
 	lease  *lease.Lease
 	writer *data.Writer
 	moves  *reclaim.Search // for the losses that are being repaired
+	// sizesAreEven says that the last reading of the tree saw nothing wrong with the directories' totals.
+	sizesAreEven bool
 
 	mu     sync.Mutex // guards report while repairs run side by side
 	report *Report
@@ -89,6 +91,7 @@ func (c *checker) run(ctx context.Context) error {
 	if err := c.awaitDecisions(ctx); err != nil {
 		return err
 	}
+	c.settleSizes(ctx)
 	steps := []func(context.Context, *round) error{c.checkTree, c.checkArenas}
 	if c.VerifyData {
 		steps = append(steps, c.checkData)
@@ -191,13 +194,17 @@ func (c *checker) gather(r *round, reply *sliceReply) {
 func (c *checker) checkTree(ctx context.Context, r *round) error {
 	model, sums := slice{Salt: rand.Uint64() | 1}, make([]uint64, buckets)
 	c.report.Files = 0
+	sizes, doubtsSizes := shares{}, false
 	err := c.examine(ctx, "names and extents", model, []part{ledgerPart, ownersPart, nodesPart}, func(reply *sliceReply) {
 		c.gather(r, reply)
 		c.report.Files += reply.Files
+		sizes.addAll(reply.Shares)
+		doubtsSizes = doubtsSizes || reply.DoubtsSizes
 		for bucket, sum := range reply.Tally[:min(len(reply.Tally), buckets)] {
 			sums[bucket] += sum
 		}
 	})
+	c.sizesAreEven = !doubtsSizes && len(sizes.suspects(c.partitions)) == 0
 	if model.Doubted = doubts(sums); err != nil || model.Doubted == nil {
 		return err
 	}

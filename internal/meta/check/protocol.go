@@ -180,8 +180,10 @@ type sliceReply struct {
 	// These are the next slice's Offset and After.
 	NextOffset uint64
 	NextAfter  string
-	// Shares are what sizesPart has seen of each directory's usage.
-	Shares []share
+	// Shares are what sizesPart, or a first tally of nodesPart, has seen of each directory's usage.
+	// DoubtsSizes says that it has also seen a charge or a total that may be wrong by itself.
+	Shares      []share
+	DoubtsSizes bool
 }
 
 // A share is one slice's part in the sum that a directory's usage must satisfy.

@@ -28,6 +28,7 @@ type sieve struct {
 	snapshot *store.Snapshot
 	view     *store.SnapshotTx
 	tally    *tally
+	sizes    *sizeSums
 	suspects []Subject
 	// branches are the directories that have subdirectories. No other can be in a cycle.
 	branches []paddock.Inode
@@ -46,7 +47,12 @@ func (x *examination) sift(ctx context.Context) error {
 	case x.Part == nodesPart && x.After != "":
 		err = s.laterEntries()
 	case x.Part == nodesPart:
-		err = s.nodes(ctx)
+		if x.Salt != 0 && len(x.Doubted) == 0 {
+			s.sizes = &sizeSums{shares: shares{}}
+		}
+		if err = s.nodes(ctx); err == nil {
+			err = s.sizes.finish(x, snapshot)
+		}
 	case x.Part == ownersPart:
 		err = s.owners(ctx)
 	default:
@@ -231,6 +237,7 @@ func (s *sieve) node(n *node) {
 	if !whole {
 		return
 	}
+	s.sizes.addInode(n.id, &n.record)
 	if typeOf(&n.record) == syscall.S_IFREG && len(n.record.Links) > 0 {
 		s.reply.Files++
 	}

@@ -20,9 +20,11 @@ import (
 // That keeps every sum, so it can only make a sound directory a suspect, and fsck first lets it finish.
 
 const (
-	settlePatience    = 10 * time.Minute
-	suspectsPerSlice  = 1024
-	settlePassesAtAll = 2 * maxDepth
+	firstSettlePatience = 5 * time.Second
+	firstSettlePasses   = 32
+	settlePatience      = 10 * time.Minute
+	suspectsPerSlice    = 1024
+	settlePassesAtAll   = 2 * maxDepth
 )
 
 // recharge is namespace.Recharge for a record that may be damaged.
@@ -95,9 +97,20 @@ func (q *inquiry) total(dir paddock.Inode) {
 	}
 }
 
-// checkSizes adds up every slice's shares, and has the directories that do not come out even put to the rule.
+// settleSizes makes it likely that no amount moves while the tree is read. If one does, checkSizes only takes longer.
+func (c *checker) settleSizes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, firstSettlePatience)
+	defer cancel()
+	_, _ = usage.Settle(ctx, c.router, c.partitions, firstSettlePasses)
+}
+
+// checkSizes reads nothing if the shares that came with the tree were even, and nothing has been found since.
+// Otherwise it adds up every slice's shares, and has the directories that do not come out even put to the rule.
 // It passes over a filesystem whose inodes are still being charged after an upgrade.
 func (c *checker) checkSizes(ctx context.Context, r *round) error {
+	if c.sizesAreEven && c.report.Problems == 0 {
+		return nil
+	}
 	settling, cancel := context.WithTimeout(ctx, settlePatience)
 	defer cancel()
 	passes := settlePassesAtAll
@@ -113,9 +126,7 @@ func (c *checker) checkSizes(ctx context.Context, r *round) error {
 	sums := shares{}
 	err := c.examine(ctx, "sizes", slice{}, []part{sizesPart}, func(reply *sliceReply) {
 		c.gather(r, reply)
-		for _, s := range reply.Shares {
-			sums.add(s)
-		}
+		sums.addAll(reply.Shares)
 	})
 	if err != nil || len(r.first) > 0 { // the sums mean nothing until the charges are right
 		return err
@@ -143,6 +154,12 @@ func (all shares) add(s share) {
 		}
 	}
 	all[s.Dir] = sum
+}
+
+func (all shares) addAll(some []share) {
+	for _, s := range some {
+		all.add(s)
+	}
 }
 
 func (all shares) suspects(partitions int) map[paddock.Partition][]paddock.Inode {
@@ -184,41 +201,62 @@ func (x *examination) sizes(ctx context.Context) error {
 	return each(ctx, suspects, x.judge)
 }
 
-func (x *examination) siftSizes(snapshot *store.Snapshot) (suspects []Subject, _ error) {
-	seen := shares{}
+func (x *examination) siftSizes(snapshot *store.Snapshot) ([]Subject, error) {
+	sums := &sizeSums{shares: shares{}}
 	var record schema.Inode
 	inodes := snapshot.Iterate(schema.Inodes.Between(x.Partition, x.From, x.To))
 	for ; inodes.Next(); x.reply.Examined++ {
-		k := inodes.Key()
-		if id := uint64(inodeOf(k)); id > x.From && (x.reply.Examined >= int64(x.Limit) || len(suspects) >= maxSuspects) {
-			x.reply.Next = id
+		id := inodeOf(inodes.Key())
+		if uint64(id) > x.From && (x.reply.Examined >= int64(x.Limit) || len(sums.suspects) >= maxSuspects) {
+			x.reply.Next = uint64(id)
 			break
 		}
-		if record = (schema.Inode{Links: record.Links[:0], Serials: record.Serials[:0]}); schema.Decode(inodes.Value(), &record) != nil {
-			continue
+		if record = (schema.Inode{Links: record.Links[:0], Serials: record.Serials[:0]}); schema.Decode(inodes.Value(), &record) == nil {
+			sums.addInode(id, &record)
 		}
-		if record.Charged != namespace.ChargeFor(&record) {
-			suspects = append(suspects, Subject{chargeRule, string(k)})
-		}
-		if seen.add(share{Dir: record.Charged.Dir, Excess: record.Charged.Usage().Negated()}); record.IsDir() {
-			seen.add(share{Dir: inodeOf(k), Parent: record.Charged.Dir})
-		}
+	}
+	err := sums.finish(x, snapshot)
+	return sums.suspects, errors.Join(err, inodes.Close())
+}
+
+// sizeSums gathers one slice's shares. A nil one gathers nothing.
+type sizeSums struct {
+	shares
+	suspects []Subject
+}
+
+func (s *sizeSums) addInode(id paddock.Inode, record *schema.Inode) {
+	if s == nil {
+		return
+	}
+	if record.Charged != namespace.ChargeFor(record) && len(s.suspects) < maxSuspects {
+		s.suspects = append(s.suspects, Subject{chargeRule, string(schema.InodeKey(id))})
+	}
+	if s.add(share{Dir: record.Charged.Dir, Excess: record.Charged.Usage().Negated()}); record.IsDir() {
+		s.add(share{Dir: id, Parent: record.Charged.Dir})
+	}
+}
+
+// finish adds the counters of the numbers that the slice has covered, and fills in its reply.
+func (s *sizeSums) finish(x *examination, snapshot *store.Snapshot) error {
+	if s == nil {
+		return nil
 	}
 	pending := snapshot.Iterate(schema.PendingUsage.Between(x.Partition, x.From, x.reply.Next))
 	for pending.Next() {
-		seen.add(share{Dir: inodeOf(pending.Key()), Excess: schema.UsageIn(pending.Key(), pending.Value())})
+		s.add(share{Dir: inodeOf(pending.Key()), Excess: schema.UsageIn(pending.Key(), pending.Value())})
 	}
 	totals := snapshot.Iterate(schema.TotalUsage.Between(x.Partition, x.From, x.reply.Next))
 	for totals.Next() {
 		k := totals.Key()
 		parent, amount := inodeOf(k), schema.UsageIn(k, totals.Value())
 		if parent.Partition() != x.Partition || !wellFormed(k) || !kv.IsCounter(totals.Value()) {
-			suspects = append(suspects, Subject{recordRule, string(k)})
+			s.suspects = append(s.suspects, Subject{recordRule, string(k)})
 			continue
 		}
-		seen.add(share{Dir: parent, Excess: amount.Negated()})
-		seen.add(share{Dir: schema.Number[paddock.Inode](k, 1), Excess: amount, Keepers: []paddock.Inode{parent}})
+		s.add(share{Dir: parent, Excess: amount.Negated()})
+		s.add(share{Dir: schema.Number[paddock.Inode](k, 1), Excess: amount, Keepers: []paddock.Inode{parent}})
 	}
-	x.reply.Shares = slices.Collect(maps.Values(seen))
-	return suspects, errors.Join(inodes.Close(), pending.Close(), totals.Close())
+	x.reply.Shares, x.reply.DoubtsSizes = slices.Collect(maps.Values(s.shares)), len(s.suspects) > 0
+	return errors.Join(pending.Close(), totals.Close())
 }
