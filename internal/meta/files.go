@@ -32,8 +32,6 @@ type arenas interface {
 	Hints(context.Context, []schema.Extent) []api.Placement
 	// CheckWrite refuses a piece that does not lie in a tenure of the epoch.
 	CheckWrite(context.Context, paddock.Epoch, api.Write) error
-	// AddToRoom has the mounts told of more than the block servers' room.
-	AddToRoom(func() api.Room)
 }
 
 // files answers the calls that mounts make about files and directories.
@@ -52,8 +50,8 @@ type files struct {
 }
 
 // serveFiles registers the file calls. Call it before the store runs.
-func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, arenas arenas, arbiter *delegation.Arbiter, owner api.Caller, seed uint64) {
-	f := &files{store: s, holders: holders, arenas: arenas, arbiter: arbiter, usage: startUsage(server, s, arenas), serials: newSerials(s)}
+func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, arenas arenas, arbiter *delegation.Arbiter, quotas *usage.Keeper, owner api.Caller, seed uint64) {
+	f := &files{store: s, holders: holders, arenas: arenas, arbiter: arbiter, usage: quotas, serials: newSerials(s)}
 	f.directories.Store(seed)
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) { f.format(ctx, p, owner) })
 

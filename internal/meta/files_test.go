@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"fmt"
 	"sync"
 	"syscall"
@@ -23,6 +24,7 @@ import (
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/meta/delegation"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
+	"github.com/paddockfs/paddock/internal/meta/usage"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -50,17 +52,16 @@ func (arenaOne) CheckWrite(_ context.Context, _ paddock.Epoch, w api.Write) erro
 	return nil
 }
 
-func (arenaOne) AddToRoom(func() api.Room) {}
-
 func withFileServer(t *testing.T, test func(*fileServer)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &fileServer{T: t, net: simnet.New()}
 		node := s.net.Node("meta1", paddock.RoleServer)
 		server := wire.NewServer(node)
 		s.server = server
-		s.store = storetest.Open(t, testPartitions, func(c *store.Config) { c.Server, c.Gate = server, reclaim.NewLookout(nil) })
+		s.store = storetest.Open(t, testPartitions, func(c *store.Config) { c.Server = server })
 		holders := lease.NewHolders(s.store)
-		serveFiles(server, s.store, holders, arenaOne{}, delegation.NewArbiter(server, s.store, holders, time.Minute), api.Caller{}, 0)
+		quotas := usage.Start(usage.Config{Store: s.store, Lookout: reclaim.NewLookout(nil), Server: server, Log: slog.New(slog.DiscardHandler)})
+		serveFiles(server, s.store, holders, arenaOne{}, delegation.NewArbiter(server, s.store, holders, time.Minute), quotas, api.Caller{}, 0)
 		storetest.Run(t, s.store)
 		listener, err := node.Listen("meta1")
 		s.expect("listen", err, nil)

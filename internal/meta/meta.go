@@ -33,6 +33,7 @@ import (
 	"github.com/paddockfs/paddock/internal/meta/populate"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
 	"github.com/paddockfs/paddock/internal/meta/traffic"
+	"github.com/paddockfs/paddock/internal/meta/usage"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
@@ -105,7 +106,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	pool.AllowDetours(detoursToBlockServers(s.Router(), cfg.Addr))
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) { grantor.Lead(ctx, s, p) })
-	assemble(cfg, s, pool, server)
+	assemble(cfg, s, pool, server, usage.Start(usage.Config{Store: s, Lookout: lookout, Server: server, Log: cfg.Log, Metrics: cfg.Metrics}))
 	reclaim.Start(reclaim.Config{Store: s, Lookout: lookout, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	check.Start(check.Config{Store: s, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	populate.Serve(server, s)
@@ -143,14 +144,14 @@ func detoursToBlockServers(router *route.Router, own string) func(addr string) [
 }
 
 // assemble gives the store its duties and the server its methods.
-func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) {
+func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server, quotas *usage.Keeper) {
 	holders := lease.NewHolders(s)
 	var keeper *lease.Keeper
 	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, TooFewHosts: cfg.TooFewHosts, Grace: cfg.Grace, Lease: cfg.Lease,
 		Pieces: check.NewRescuer(s, pool), AskToSeal: func(e paddock.Epoch, through paddock.Token) { keeper.AskToSeal(e, through) },
 		Metrics: cfg.Metrics, Holders: holders, Log: cfg.Log, Seed: cfg.Seed})
 	keeper = lease.NewKeeper(lease.Config{DB: s, Server: server, Router: s.Router(), Length: cfg.Lease, FenceArenas: arenas.Fence, BreakIntents: breakIntents,
-		Room: arenas.Room, Log: cfg.Log, Metrics: cfg.Metrics})
+		Room: func() api.Room { return arenas.Room() | quotas.Room() }, Log: cfg.Log, Metrics: cfg.Metrics})
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) {
 		if p == paddock.Control {
 			keeper.Lead(ctx)
@@ -161,5 +162,5 @@ func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server) 
 	arbiter := delegation.NewArbiter(server, s, holders, cfg.Lease)
 	s.WhileLeading(arbiter.Lead)
 	serveReservations(server, s)
-	serveFiles(server, s, holders, arenas, arbiter, api.Caller{UID: cfg.RootUID, GID: cfg.RootGID}, cfg.Seed)
+	serveFiles(server, s, holders, arenas, arbiter, quotas, api.Caller{UID: cfg.RootUID, GID: cfg.RootGID}, cfg.Seed)
 }

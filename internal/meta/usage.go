@@ -9,18 +9,8 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/meta/reclaim"
-	"github.com/paddockfs/paddock/internal/meta/usage"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
-
-func startUsage(server *wire.Server, s *store.Store, arenas arenas) *usage.Keeper {
-	opened := s.Config()
-	keeper := usage.Start(usage.Config{Store: s, Lookout: opened.Gate.(*reclaim.Lookout), Server: server, Log: opened.Log, Metrics: opened.Metrics})
-	arenas.AddToRoom(keeper.Room)
-	return keeper
-}
 
 func (f *files) serveUsage(server *wire.Server) {
 	api.SetQuota.Handle(server, f.setQuota)

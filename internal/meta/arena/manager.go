@@ -72,7 +72,6 @@ type Config struct {
 type Manager struct {
 	Config
 	term        atomic.Pointer[term]
-	addedRoom   func() api.Room
 	recordsRead prometheus.Counter
 	hints       *lru.Cache[paddock.ArenaID, hint]
 	tenures     *lru.Cache[tenureID, schema.Tenure]
@@ -82,7 +81,7 @@ type Manager struct {
 func New(config Config) *Manager {
 	config.Grace = cmp.Or(config.Grace, DefaultGrace)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
-	m := &Manager{Config: config, addedRoom: func() api.Room { return 0 }}
+	m := &Manager{Config: config}
 	m.hints, _ = lru.New[paddock.ArenaID, hint](cacheEntries) // fails only for a size below 1
 	m.tenures, _ = lru.New[tenureID, schema.Tenure](cacheEntries)
 

@@ -52,11 +52,8 @@ func (m *Manager) Room() api.Room {
 		last = &spaceVerdict{roomIn(t.fleet(), t.Copies), time.Now()}
 		t.lowSpace.Store(last)
 	}
-	return last.room | m.addedRoom()
+	return last.room
 }
-
-// AddToRoom has Room include the bits that a function returns. Call it before the store runs.
-func (m *Manager) AddToRoom(bits func() api.Room) { m.addedRoom = bits }
 
 // roomIn guesses nothing of a server that has never answered, since it may be full.
 func roomIn(fleet []member, copies int) api.Room {
