@@ -3,8 +3,8 @@ package meta
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"fmt"
+	"log/slog"
 	"sync"
 	"syscall"
 	"testing"

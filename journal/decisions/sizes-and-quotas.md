@@ -55,8 +55,7 @@ So a server now hurries the totals and looks again before it refuses (`TestRoomT
 | Rename in its directory | 0 | 0 | 0 |
 | Unlink | 2 additions | 0 | 0 |
 
-An inode's record grows by about 16 bytes. fsck's coordinator keeps about 100 bytes for each directory.
-At first fsck read every inode a second time for the totals, which was about 10 s of 40 s at 20 million files. It now sums them in its first reading, and reads again only if something is wrong. That was not timed again.
+An inode's record grows by about 16 bytes. At first fsck read every inode a second time for the totals, which was about 10 s of 40 s at 20 million files. It now folds them into one checksum in its first reading. Only if something is wrong does it read again, and then keeps about 100 bytes for each directory. That was not timed again.
 
 The main job, on a 32-core machine with 32 mounts and 4 partitions. Each run had a first phase with no quota, and a second beneath three nested quotas with a fourth full elsewhere, each of 5 s and 10 s. The program without the feature ran the same two phases.
 

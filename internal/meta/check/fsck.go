@@ -194,17 +194,16 @@ func (c *checker) gather(r *round, reply *sliceReply) {
 func (c *checker) checkTree(ctx context.Context, r *round) error {
 	model, sums := slice{Salt: rand.Uint64() | 1}, make([]uint64, buckets)
 	c.report.Files = 0
-	sizes, doubtsSizes := shares{}, false
+	sizes, doubtsSizes := uint64(0), false
 	err := c.examine(ctx, "names and extents", model, []part{ledgerPart, ownersPart, nodesPart}, func(reply *sliceReply) {
 		c.gather(r, reply)
 		c.report.Files += reply.Files
-		sizes.addAll(reply.Shares)
-		doubtsSizes = doubtsSizes || reply.DoubtsSizes
+		sizes, doubtsSizes = sizes+reply.SizesTally, doubtsSizes || reply.DoubtsSizes
 		for bucket, sum := range reply.Tally[:min(len(reply.Tally), buckets)] {
 			sums[bucket] += sum
 		}
 	})
-	c.sizesAreEven = !doubtsSizes && len(sizes.suspects(c.partitions)) == 0
+	c.sizesAreEven = !doubtsSizes && sizes == 0
 	if model.Doubted = doubts(sums); err != nil || model.Doubted == nil {
 		return err
 	}

@@ -148,7 +148,7 @@ type slice struct {
 	Salt uint64
 	// Doubted has a bit for each bucket of the tally whose references are to be looked up one by one.
 	Doubted []byte
-	// Share, unless it is zero, limits dataPart to the inodes that leave Turn when divided by it.
+	// Share, unless it is zero, limits dataPart and sizesPart to the inodes that leave Turn when divided by it.
 	Share, Turn uint64
 	// Divisible lets dataPart stop within a file, which older callers would not understand.
 	// Offset, unless it is zero, is where in the file From it begins.
@@ -180,9 +180,10 @@ type sliceReply struct {
 	// These are the next slice's Offset and After.
 	NextOffset uint64
 	NextAfter  string
-	// Shares are what sizesPart, or a first tally of nodesPart, has seen of each directory's usage.
-	// DoubtsSizes says that it has also seen a charge or a total that may be wrong by itself.
-	Shares      []share
+	// Shares are what sizesPart has seen of each directory's usage. More than maxSizeShares means that some are missing.
+	Shares []share
+	// SizesTally stands for them in a first tally of nodesPart. DoubtsSizes says that a charge or a total may be wrong by itself.
+	SizesTally  uint64
 	DoubtsSizes bool
 }
 

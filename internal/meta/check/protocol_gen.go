@@ -1549,8 +1549,8 @@ func (z *slice) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *sliceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Findings)))
 	for za0001 := range z.Findings {
@@ -1589,6 +1589,7 @@ func (z *sliceReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.SizesTally)
 	o = msgp.AppendBool(o, z.DoubtsSizes)
 	return
 }
@@ -1775,6 +1776,14 @@ func (z *sliceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SizesTally, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SizesTally")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.DoubtsSizes, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "DoubtsSizes")
@@ -1813,6 +1822,6 @@ func (z *sliceReply) Msgsize() (s int) {
 	for za0005 := range z.Shares {
 		s += z.Shares[za0005].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }

@@ -48,7 +48,7 @@ func (x *examination) sift(ctx context.Context) error {
 		err = s.laterEntries()
 	case x.Part == nodesPart:
 		if x.Salt != 0 && len(x.Doubted) == 0 {
-			s.sizes = &sizeSums{shares: shares{}}
+			s.sizes = x.tallySizes()
 		}
 		if err = s.nodes(ctx); err == nil {
 			err = s.sizes.finish(x, snapshot)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -23,6 +24,7 @@ const (
 	firstSettlePatience = 5 * time.Second
 	firstSettlePasses   = 32
 	settlePatience      = 10 * time.Minute
+	maxSizeShares       = 1 << 17
 	suspectsPerSlice    = 1024
 	settlePassesAtAll   = 2 * maxDepth
 )
@@ -104,7 +106,7 @@ func (c *checker) settleSizes(ctx context.Context) {
 	_, _ = usage.Settle(ctx, c.router, c.partitions, firstSettlePasses)
 }
 
-// checkSizes reads nothing if the shares that came with the tree were even, and nothing has been found since.
+// checkSizes reads nothing if the tally that came with the tree was even, and nothing has been found since.
 // Otherwise it adds up every slice's shares, and has the directories that do not come out even put to the rule.
 // It passes over a filesystem whose inodes are still being charged after an upgrade.
 func (c *checker) checkSizes(ctx context.Context, r *round) error {
@@ -123,13 +125,36 @@ func (c *checker) checkSizes(ctx context.Context, r *round) error {
 		c.Log.Info("the totals of directories are not checked, since the files of an earlier release are still being counted")
 		return nil
 	}
-	sums := shares{}
-	err := c.examine(ctx, "sizes", slice{}, []part{sizesPart}, func(reply *sliceReply) {
+	for turns, turn := uint64(1), uint64(0); turn < turns; {
+		switch err := c.checkSomeSizes(ctx, r, turns, turn); err {
+		case nil:
+			turn++
+		case errTooManyShares:
+			turns, turn = 4*turns+1, 0
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+var errTooManyShares = errors.New("a slice has more shares than fit in a reply")
+
+// checkSomeSizes covers the directories whose numbers leave turn when they are divided by turns.
+func (c *checker) checkSomeSizes(ctx context.Context, r *round, turns, turn uint64) error {
+	sums, overflows, isMischarged := shares{}, false, false
+	err := c.examine(ctx, "sizes", slice{Share: turns, Turn: turn}, []part{sizesPart}, func(reply *sliceReply) {
 		c.gather(r, reply)
-		sums.addAll(reply.Shares)
+		overflows, isMischarged = overflows || len(reply.Shares) > maxSizeShares, isMischarged || len(reply.Findings) > 0
+		for _, s := range reply.Shares {
+			sums.add(s)
+		}
 	})
-	if err != nil || len(r.first) > 0 { // the sums mean nothing until the charges are right
+	switch {
+	case err != nil || isMischarged: // the sums mean nothing until the charges are right
 		return err
+	case overflows:
+		return errTooManyShares
 	}
 	for p, suspects := range sums.suspects(c.partitions) {
 		for some := range slices.Chunk(suspects, suspectsPerSlice) {
@@ -154,12 +179,6 @@ func (all shares) add(s share) {
 		}
 	}
 	all[s.Dir] = sum
-}
-
-func (all shares) addAll(some []share) {
-	for _, s := range some {
-		all.add(s)
-	}
 }
 
 func (all shares) suspects(partitions int) map[paddock.Partition][]paddock.Inode {
@@ -202,7 +221,12 @@ func (x *examination) sizes(ctx context.Context) error {
 }
 
 func (x *examination) siftSizes(snapshot *store.Snapshot) ([]Subject, error) {
-	sums := &sizeSums{shares: shares{}}
+	seen := shares{}
+	sums := &sizeSums{add: func(s share) {
+		if _, known := seen[s.Dir]; known || len(seen) <= maxSizeShares && uint64(s.Dir)%max(x.Share, 1) == x.Turn {
+			seen.add(s)
+		}
+	}}
 	var record schema.Inode
 	inodes := snapshot.Iterate(schema.Inodes.Between(x.Partition, x.From, x.To))
 	for ; inodes.Next(); x.reply.Examined++ {
@@ -216,13 +240,26 @@ func (x *examination) siftSizes(snapshot *store.Snapshot) ([]Subject, error) {
 		}
 	}
 	err := sums.finish(x, snapshot)
+	x.reply.Shares = slices.Collect(maps.Values(seen))
 	return sums.suspects, errors.Join(err, inodes.Close())
 }
 
-// sizeSums gathers one slice's shares. A nil one gathers nothing.
+// sizeSums finds one slice's shares. A nil one finds nothing.
 type sizeSums struct {
-	shares
+	add      func(share)
 	suspects []Subject
+}
+
+// tallySizes returns sizeSums that fold the shares into the reply's SizesTally. That gives each field
+// of each directory a weight of its own, so the slices' tallies cancel only if every directory is even.
+func (x *examination) tallySizes() *sizeSums {
+	return &sizeSums{add: func(s share) {
+		for field, excess := range [...]int64{s.Excess.Bytes, s.Excess.Files, s.Excess.Others} {
+			if excess != 0 && s.Dir != 0 {
+				x.reply.SizesTally += uint64(excess) * (rand.NewPCG(x.Salt+uint64(field), uint64(s.Dir)).Uint64() | 1)
+			}
+		}
+	}}
 }
 
 func (s *sizeSums) addInode(id paddock.Inode, record *schema.Inode) {
@@ -237,7 +274,7 @@ func (s *sizeSums) addInode(id paddock.Inode, record *schema.Inode) {
 	}
 }
 
-// finish adds the counters of the numbers that the slice has covered, and fills in its reply.
+// finish adds the counters of the numbers that the slice has covered.
 func (s *sizeSums) finish(x *examination, snapshot *store.Snapshot) error {
 	if s == nil {
 		return nil
@@ -257,6 +294,6 @@ func (s *sizeSums) finish(x *examination, snapshot *store.Snapshot) error {
 		s.add(share{Dir: parent, Excess: amount.Negated()})
 		s.add(share{Dir: schema.Number[paddock.Inode](k, 1), Excess: amount, Keepers: []paddock.Inode{parent}})
 	}
-	x.reply.Shares, x.reply.DoubtsSizes = slices.Collect(maps.Values(s.shares)), len(s.suspects) > 0
+	x.reply.DoubtsSizes = len(s.suspects) > 0
 	return errors.Join(pending.Close(), totals.Close())
 }
