@@ -23,7 +23,7 @@ The constraints: creates in one directory must not conflict, the main job may lo
 | Full disks | Independent. The roll-up goes on, since it adds no more than three counters for a directory. The upgrade's pass waits. | The `features` mix |
 | Fences | Nothing. Only published bytes count, and a mount holds no share of a quota that a fence would have to take back. | The `fences` mix |
 | fsck | Checks invariants 1 to 3 in a step of its own, after the tree is sound. It need not stop the roll-up, which keeps them. | `TestFsckRepairsEveryKindOfWrongTotal` |
-| Gateways | They see the errno. Not run through Samba or NFS. | None |
+| Gateways | They see the errno, and pass it on. Run through Samba and NFS version 3. | `gateways-report-a-full-quota` |
 | Formats 1 to 5 | A record with no charge has added nothing, so a background pass and ordinary saves may charge it in any order. | `upgrade-counts-every-old-file` |
 
 ## Options
@@ -78,4 +78,4 @@ That share grows with the square of the number of partitions, up to the number o
 
 - The scrubber does not check totals, so one that damage has made wrong stays so until an offline fsck.
 - A store to a map is never refused, so a job that makes a huge sparse file before its quota is full can fill it.
-- Nothing limits what a job puts in the trash.
+- Nothing limits what a job puts in the trash, or writes to a deleted file that it still has open.

@@ -71,4 +71,4 @@ Neither has been tried.
 1. Keep pieces (invariant 4), with a test that snapshots, truncates, repacks, expires the trash, and reads.
 2. Put the wrapper in `Update`, and have every simulated schedule take snapshots and hash them again at its end.
 3. Skip new inodes, and measure the main job.
-4. Then the mount, the schedule and the command line.
+4. Then the mount, the schedule and the command line. No key's recall tells a kernel that a snapshot's name has come or gone, so it must not cache those names.
