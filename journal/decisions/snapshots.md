@@ -25,7 +25,11 @@ A snapshot must be one instant across all partitions, take under a second at any
 | `At` | Reads as of a snapshot, and gives `ESTALE` once that is deleted |
 | `Prune`, `Changed` | Drop the rows of a deleted snapshot, and list the keys that differ between two. Both cost what has changed. |
 
-Its tests compare every snapshot and every difference with a model while snapshots are deleted in random order, and move entries between partitions while snapshots are taken. They inject no faults.
+Its tests compare every snapshot and every difference with a model while snapshots are deleted in random order, and move entries between partitions while snapshots are taken.
+
+On that branch the store wraps every `Update` in `Keeping`, so no background writer can miss it, and the simulation's `features` mix takes, deletes and prunes snapshots under its faults.
+Once everything has been deleted, each listed snapshot must show the rows that it showed when new, with no dangling entry or link, and extents that add up. 80 seeds passed, and one failed as it should with the saving of deletes patched out.
+That judges metadata only: the bytes that the extents name are still freed. Nor is a snapshot yet compared with the recorded history of calls.
 
 ## The cost of taking one
 
@@ -45,7 +49,7 @@ A new file has four such keys with its rename, which is too much for the main jo
 
 ## Rules for the other features
 
-None of these is built.
+None of these is built, but for the wrapper.
 
 | Meets | Rule |
 |---|---|
@@ -53,7 +57,7 @@ None of these is built.
 | Compaction | It repoints the file's history extents in the transaction that repoints the live ones. It may split a piece only around the bytes that neither kind names. |
 | Sweeps, the scrubber, healing, proofs | Nothing changes, since every kept piece is in an ordinary extent of some inode. |
 | The trash | Its entries are not versioned, and its retention adds to a snapshot's. When a truncation gives pieces to the trash, history goes on naming them under the old inode, so the new one must record where they came from. |
-| Background writers | Freeing, cuts, trash policies, fences of intents and fsck all change kept keys. The wrapper belongs in the store's `Update`, so that none can miss it. Only compaction may go round it. |
+| Background writers | Freeing, cuts, trash policies, fences of intents and fsck all change kept keys. The wrapper in the store's `Update` covers them. Compaction must go round it, and does not yet. |
 | Fences | Nothing changes. A snapshot has published bytes only, and its readers take no delegation. |
 | Backups | They include history. A restore verifies the hidden inodes as it does any other, and pauses the schedule. |
 | Salvage | Numbers leap. Taking and pruning wait for fsck, and a snapshot that some partition lacks is marked as damaged. |
@@ -69,6 +73,6 @@ Neither has been tried.
 ## Next
 
 1. Keep pieces (invariant 4), with a test that snapshots, truncates, repacks, expires the trash, and reads.
-2. Put the wrapper in `Update`, and have every simulated schedule take snapshots and hash them again at its end.
+2. Have the simulation read each snapshot's bytes, and compare it with the history of calls at its instant.
 3. Skip new inodes, and measure the main job.
 4. Then the mount, the schedule and the command line. No key's recall tells a kernel that a snapshot's name has come or gone, so it must not cache those names.
