@@ -45,7 +45,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newRestoreCommand(),
 	)
-	addGroup(root, "On a mount:", newDuCommand(), newQuotaCommand(), newTrashCommand(), newRmCommand(), newSlowCommand())
+	addGroup(root, "On a mount:", newDuCommand(), newQuotaCommand(), newTrashCommand(), newRmCommand(), newWarmCommand(), newSlowCommand())
 	addGroup(root, "Load and faults:",
 		newBenchCommand(),
 		newTortureCommand(),

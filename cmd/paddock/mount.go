@@ -16,6 +16,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/client/diskcache"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/mount"
 	"github.com/paddockfs/paddock/internal/mount/mountpoint"
@@ -39,6 +40,8 @@ type mounter struct {
 	node
 	wait, patience time.Duration
 	memory         byteCount
+	cacheDir       string
+	cacheSize      byteCount
 	source         string
 	options        []string
 	noCache        bool
@@ -66,6 +69,9 @@ work too: the source is DIR or FILE, and these flags are the options.`,
 	flags.DurationVar(&m.patience, "patience", client.DefaultPatience, "how long a call waits for servers before it fails")
 	flags.Var(&m.memory, "memory", "the most that the process should take; a quarter is for file data on its way in or out, and a quarter for inputs that are read again")
 	flags.BoolVar(&m.noCache, "no-cache", false, "ask a server at every call, so that no answer rests on the rate of a clock")
+	flags.StringVar(&m.cacheDir, "cache-dir", "", "keep the bytes of inputs in this `DIR` on the node's own disk, for later mounts too")
+	flags.Var(&m.cacheSize, "cache-size", "the most that --cache-dir may hold")
+	command.MarkFlagsRequiredTogether("cache-dir", "cache-size")
 	flags.StringVar(&m.source, "source", "", "what the mount table shows as the device")
 	flags.MarkHidden("source")
 	flags.BoolVar(&m.setsid, "setsid", false, "leave the caller's process group and terminal once mounted")
@@ -87,6 +93,11 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 	if err := m.prepare(); err != nil {
 		return err
 	}
+	disk, err := m.openDisk()
+	if err != nil {
+		return err
+	}
+	defer disk.Close()
 	c, err := m.join(ctx)
 	if err != nil {
 		if ctx.Err() != nil {
@@ -94,6 +105,7 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 		}
 		return err
 	}
+	c.UseDisk(disk)
 	go m.network.Keep(ctx, m.config.MetaAddrs(), mountComparePeriod)
 	if m.metrics != nil {
 		m.metrics.MustRegister(mount.Metrics()...)
@@ -109,6 +121,32 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 		m.log.Warn("could not take leave of the servers; they will fence this mount when its lease ends", "err", closeErr)
 	}
 	return err
+}
+
+// openDisk returns nil if no cache on disk was asked for.
+func (m *mounter) openDisk() (*diskcache.Cache, error) {
+	if m.cacheDir == "" && m.cacheSize == 0 {
+		return nil, nil
+	}
+	if err := checkCacheSize(m.cacheSize); err != nil {
+		return nil, err
+	}
+	dir, err := filepath.Abs(m.cacheDir)
+	if err != nil || m.cacheDir == "" || strings.HasPrefix(dir+"/", m.mountpoint+"/") {
+		return nil, usagef("--cache-dir must be a directory outside the mount")
+	}
+	disk, err := diskcache.Open(dir, int64(m.cacheSize), m.log)
+	if err != nil {
+		return nil, fmt.Errorf("--cache-dir: %w", err)
+	}
+	return disk, nil
+}
+
+func checkCacheSize(size byteCount) error {
+	if size < diskcache.MinBytes {
+		return usagef("--cache-size must be at least %d MiB", diskcache.MinBytes>>20)
+	}
+	return nil
 }
 
 func (m *mounter) mounted() {

@@ -29,6 +29,7 @@ type up struct {
 	shape               shapeFlags
 	meta, block, mounts int
 	detach, pprof       bool
+	cacheSize           byteCount
 	onFence             onFence
 	changed             func(flag string) bool
 }
@@ -55,6 +56,7 @@ logs in DIR/logs. A node that dies is not restarted; running up again starts tho
 	flags.IntVar(&u.mounts, "mounts", 4, "how many mounts; a cluster that was up before keeps its number")
 	u.shape.addFlags(command, 4)
 	u.onFence.addFlag(command)
+	flags.Var(&u.cacheSize, "cache-size", "give each mount a cache of this size on disk, in DIR/cache")
 	flags.BoolVar(&u.detach, "detach", false, "return once every mount is usable, and leave the cluster running")
 	flags.BoolVar(&u.pprof, "pprof", false, "serve /debug/pprof beside every node's metrics")
 	return command
@@ -117,6 +119,9 @@ func (u *up) describe(path string) (config *cluster.Config, isNew bool, err erro
 	if u.mounts < 0 || min(u.meta, u.block) < 1 || max(u.meta, u.block) > maxLocalServers {
 		return nil, false, usagef("--meta and --block must be from 1 to %d, and --mounts at least 0", maxLocalServers)
 	}
+	if err := checkCacheSize(u.cacheSize); err != nil && u.cacheSize != 0 {
+		return nil, false, err
+	}
 	if config, err = cluster.Load(path); err == nil {
 		return config, false, u.adopt(config)
 	}
@@ -175,6 +180,9 @@ func (u *up) plan(config *cluster.Config) (missing []cluster.Node, err error) {
 	}
 	if u.onFence == resume {
 		config.PlanResuming()
+	}
+	if u.cacheSize != 0 {
+		config.PlanDiskCaches(uint64(u.cacheSize))
 	}
 	if u.pprof {
 		if err := config.PlanProfiling(); err != nil {

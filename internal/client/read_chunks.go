@@ -77,7 +77,7 @@ func (s span) take(offset uint64, data []byte) {
 
 // fetchChunks returns a reply that should be freed.
 func (f *file) fetchChunks(ctx context.Context, part schema.Piece, keep bool) (*block.ReadReply, error) {
-	reply, err := f.client.reader.Bytes(ctx, schema.Extent{Length: part.Length, Piece: part}, 0, int(part.Length))
+	reply, err := f.fetchPart(ctx, part, true)
 	if err == nil && keep {
 		for i, chunk := range slices.Collect(slices.Chunk(reply.Data, schema.SumBytes)) {
 			chunk = bytes.Clone(chunk)

@@ -7,6 +7,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client/cache"
+	"github.com/paddockfs/paddock/internal/client/diskcache"
 	"github.com/paddockfs/paddock/internal/client/slru"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
@@ -20,6 +21,7 @@ type inputs struct {
 	maps     *slru.Cache[paddock.Inode, *extentMap]
 	listings *slru.Cache[api.ListRequest, *listingPage]
 	chunks   *slru.Cache[chunkID, []byte]
+	disk     *diskcache.Cache // may be nil; see read_disk.go
 }
 
 func newInputs(limitBytes int64) inputs {

@@ -185,6 +185,15 @@ func (c *Config) PlanResuming() {
 	}
 }
 
+// PlanDiskCaches gives every mount a cache of that size on disk.
+func (c *Config) PlanDiskCaches(bytes uint64) {
+	for i := range c.Nodes {
+		if n := &c.Nodes[i]; n.Role == RoleMount {
+			n.Argv = append(n.Argv, "--cache-dir", c.path("cache", n.Name), "--cache-size", fmt.Sprint(bytes))
+		}
+	}
+}
+
 // MountsResume reports whether the last plan gave the mounts ResumeFlag.
 func (c *Config) MountsResume() bool {
 	return slices.ContainsFunc(c.Nodes, func(n Node) bool { return slices.Contains(n.Argv, ResumeFlag) })

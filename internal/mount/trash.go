@@ -63,6 +63,9 @@ func (fs *filesystem) restore(r *request, value []byte) error {
 }
 
 func (fs *filesystem) Ioctl(cancel <-chan struct{}, in *fuse.IoctlIn, given []byte, _ *fuse.IoctlOut, into []byte) fuse.Status {
+	if in.Cmd == warmIoctl {
+		return fs.warm(cancel, in, given, into)
+	}
 	if in.Cmd < listTrashIoctl || in.Cmd > listQuotasIoctl || len(into) != ioctlBytes {
 		return fuse.ENOSYS
 	}
