@@ -139,7 +139,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	if !f.direct && mode != syscall.O_RDONLY {
-		f.record.ExpectCopies(vfs.Quirks{ClearsGaps: !fs.sparesGaps.Load(), ShowsUnfilled: !fs.hidesUnfilled.Load()})
+		f.record.ExpectCopies(vfs.Quirks{ClearsGaps: !fs.sparesGaps.Load(), ShowsUnfilled: !fs.hidesUnfilled.Load(), KeepsWithdrawn: fs.mapsDirectFiles})
 	}
 	if !f.direct && f.reads {
 		f.record.ExpectCachedReads()

@@ -130,10 +130,6 @@ func (fs *filesystem) refresh(ctx context.Context, file *vfs.File) {
 			return
 		}
 		changed = attr.Version != known.Version
-		if fs.mapsDirectFiles && file.MayGrowOverCopies(attr.Size) {
-			_ = fs.reopen(file.Inode(), keepingVisit, func(int) {}) // a withdrawal shows only with a later request
-			fs.doubtWithdrawnPages()
-		}
 		_ = file.Extend(ctx)
 	}
 	if changed || !fs.isWorthFollowing(file) {

@@ -161,6 +161,7 @@ func (e *evicter) Lock(inode paddock.Inode, locked func()) (taken bool) {
 		if c := e.pagedCallOf(inode); c != nil {
 			e.endPagedCall(c)
 		}
+		e.doubtWithdrawnPages()
 		locked()
 	})
 }

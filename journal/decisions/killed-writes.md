@@ -42,10 +42,14 @@ Linux 6.1 and 6.12 mark the pages of a failed write as invalid. 7.3 keeps those 
 
 We first raised the size by a `stat` in place of the notice, and the pages stayed. Now each gap in the numbers recalls the files that are written through the pages, which from 6.6 are only those with `O_SYNC` in a process that has an io_uring.
 A gap shows only with the next request. A `read` makes one first, and so does the killed process's exit. But a map makes none, and `killed-write-that-is-never-sent-shows-in-no-map` showed the bytes at the first try.
-So the mount makes a request of its own before it follows such a file's growth, and raises no size while the pages are in doubt.
+We first had the mount make a request of its own before it followed such a file's growth, and raise no size while the pages were in doubt.
 
-**That is not enough.** A write that begins after that request, and is withdrawn before the notice, still shows until the next request. With one killed writer after another, 46 of 83 files showed it (`writes-killed-as-a-file-grows-show-in-no-map`).
-Our first attempt found none in 664, because its tasks died before they wrote. The likely cure is to hold the file's lock from the check until the notice, so that no write can begin.
+**That was not enough.** A write that began after that request, and was withdrawn before the notice, still showed until the next request. With one killed writer after another, 46 of 83 files showed it (`writes-killed-as-a-file-grows-show-in-no-map`).
+Our first attempt found none in 664, because its tasks died before they wrote.
+
+Now such a file's size rises only while its lock is known to be held, so that no write can begin between the check and the notice (`vfs/unheard.go`).
+It costs those files one more request at each rise. While writes are killed without a break the size does not rise, and a `stat` or a read gives `EIO` after 2 s.
+So does a call, other than a seek through such a descriptor, that holds the file's lock when it first learns of the growth. An `O_WRONLY` descriptor, of a file that nobody reads there, pays nothing.
 
 ## The false `EIO`
 

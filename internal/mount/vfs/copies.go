@@ -25,6 +25,8 @@ type Quirks struct {
 	ClearsGaps bool
 	// ShowsUnfilled says that Kernel.ReadCache may give a page that is yet to be loaded, with whatever its memory last held.
 	ShowsUnfilled bool
+	// KeepsWithdrawn says that the pages of a write which was never sent may stay valid beyond the end of the file. See DoubtPages.
+	KeepsWithdrawn bool
 }
 
 // ExpectCopies says that a descriptor will write through the pages.

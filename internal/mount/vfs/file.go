@@ -79,6 +79,8 @@ type File struct {
 	copying           sync.RWMutex // keeps write-backs out while the client takes a copy; taken before mu
 	copiedTo, probing bool
 	doubted           bool // see DoubtPages
+	steadying         bool // see withholdsRise
+	steadied          int  // holders of the inode's lock for whom the size may rise
 	miscopied         bool // pages have bytes that the file has not, until their recall ends
 	refused           span // those pages, if the write found no room; their write-back would publish it
 	quirks            Quirks

@@ -93,6 +93,7 @@ func (f *File) show(ctx context.Context, known uint64, seeks bool) (size uint64,
 
 // Settle is Show for a caller that is about to read pages, and may keep to the size that it has seen before them.
 func (f *File) Settle(ctx context.Context, thread uint32) (uint64, error) {
+	defer f.Steady(func() bool { return f.table.kernel.MaySeek(thread) })()
 	f.mu.Lock()
 	defer f.unlock()
 	f.noteReader(thread)
@@ -154,7 +155,7 @@ func (f *File) extend(ctx context.Context, known uint64) (size uint64, err error
 
 // raise sends a notice, which may sleep on a page that a write holds, or a reader's load, even one that has yet to arrive. It needs busy.
 func (f *File) raise(size uint64) {
-	if f.least >= size || f.doubted {
+	if f.least >= size || f.withholdsRise(size) {
 		return
 	}
 	f.mayHave(size)
@@ -182,7 +183,7 @@ func (f *File) settle(ctx context.Context, known uint64, delegated bool) (size u
 				return err
 			}
 			size = f.size(known)
-			if f.raise(size); !f.has(size) && !f.doubted {
+			if f.raise(size); !f.has(size) && !f.withholdsRise(size) {
 				f.offer(ctx, size, grace<<try)
 			}
 			return nil
