@@ -30,7 +30,7 @@
 //
 // # The kernel decides things from the names that it holds
 //
-// Package dentry records what it holds where, the last look-ups of each thread, and the directories whose attributes are lent.
+// Package dentry records what it holds where, the last look-ups of each thread, the names that are leased, and the directories whose attributes are lent.
 // A directory goes by an alias, so that it can be given another. These files act on those records:
 //
 //	name_relocate.go    the helper threads that move a name, for the next four
@@ -41,11 +41,12 @@
 //	name_pins.go        the same, while this mount renames the directory
 //	name_departures.go  the checks of its old name that come too late for that
 //	name_sources.go     which look-up is of a rename's target, where a trail cannot say
-//	perm_acls.go        it is let keep no ACL
+//	perm_acls.go        it keeps no ACL beyond a loan
 //	perm_modes.go       it has taken in a changed mode before it judges a call
 //	name_creates.go     a create that finds its name taken leaves the checks to it
 //	name_busy.go        a check of a busy directory's permissions needs no server
 //	name_steps.go       lends the attributes of still directories, and stands in for the steps that are then not heard
+//	name_leases.go      gives names their timeouts, and ends them
 //	name_holds.go       the files that it holds without an open, which must outlast their names
 //	name_twins.go       a rename's target is hidden or given a second node, so that the kernel does not answer from two moments
 //	name_retries.go     the kernel tries a call only twice, so the second try must not end in ESTALE

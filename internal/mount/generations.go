@@ -68,6 +68,7 @@ func (fs *filesystem) renew(ctx context.Context, inode paddock.Inode) error {
 		return err
 	}
 	fs.generations.Store(inode, generation{number: fs.generation(inode) + 1})
+	fs.recallName(inode, "")
 	return nil
 }
 

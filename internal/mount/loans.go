@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/client/cache"
 )
 
@@ -40,11 +41,25 @@ func (l *loans) stop() time.Time {
 	return l.lapse
 }
 
+func (l *loans) lastLapse() time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lapse
+}
+
 // forget is for a kernel that has no loans left.
 func (l *loans) forget() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.lapse = time.Time{}
+}
+
+// attrLasts returns the timeout for attributes. An NFS server that goes by the mode must be shown another for what has an ACL; see perm_gateway.go.
+func (fs *filesystem) attrLasts(answer *client.Answer) time.Duration {
+	if answer.ACL != "" && fs.leases.stopped.Load() {
+		return 0
+	}
+	return fs.loans.make(answer.AttrLasts)
 }
 
 // takeBackLoan returns once the kernel will ask for the inode's attributes, unless it reports that the kernel does not know the inode.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/mount/dentry"
 )
 
@@ -26,8 +27,15 @@ func (fs *filesystem) statDir(r *request, node uint64) (client.Answer, error) {
 	return answer, err
 }
 
+// recallInode is for client.OnRecall. With a directory's times goes the word that it has no other entries.
+func (fs *filesystem) recallInode(inode paddock.Inode) (heeded bool) {
+	fs.recallLeases(dentry.MissingIn(inode))
+	return fs.takeBackLoan(inode)
+}
+
 // recallName is for client.OnRecall.
 func (fs *filesystem) recallName(dir paddock.Inode, name string) {
+	fs.recallLeases(schema.Link{Dir: dir, Name: name})
 	if at := (dentry.Place{Parent: fs.nodes.NodeOf(dir), Name: name}); lendsDirs() && fs.nodes.At(at).ID != 0 {
 		fs.dirLoans.NoteChild(dir, at, false)
 	}

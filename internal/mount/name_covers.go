@@ -106,6 +106,11 @@ func (fs *filesystem) carry(link dentry.HardLink, from, to dentry.Place) error {
 		return nil
 	}
 	m.try = func() error {
+		lift, err := fs.withdraw(context.Background(), 0, dentry.RecordOf(link.File))
+		defer lift()
+		if err != nil {
+			return err
+		}
 		if err := fs.attempt(asideLooks, fs.helping(&helper{carriage: m}, rename)); err != errLocked {
 			return err
 		}

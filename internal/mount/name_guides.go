@@ -59,7 +59,7 @@ func (fs *filesystem) keepInPlace(r *request, node uint64, attr api.Attr) (err e
 		return nil
 	}
 	stack := r.asker().Stack()
-	mayClimb := stack.Steps() || len(stack) == 0
+	mayClimb := stack.MayStep()
 	if !mayClimb && stack.HoldsParent() { // its paths have been followed, and its locks would stop a guide
 		return nil
 	}

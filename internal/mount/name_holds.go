@@ -69,14 +69,25 @@ func (hs *holds) found(attr *api.Attr, asked time.Time) {
 	}
 }
 
+// again is found for a file that the kernel is known to hold.
+func (hs *holds) again(inode paddock.Inode) { hs.change(inode, func(h *hold) { h.replies++ }) }
+
+// leased keeps a file from being pruned while no look-up of it is heard.
+func (hs *holds) leased(inode paddock.Inode, term time.Duration) {
+	hs.change(inode, func(h *hold) { h.found = time.Now().Add(term) })
+}
+
 func (hs *holds) update(attr *api.Attr) {
-	if !isSpecial(attr) {
-		return
+	if isSpecial(attr) {
+		hs.change(attr.Inode, func(h *hold) { h.special = new(*attr) })
 	}
+}
+
+func (hs *holds) change(inode paddock.Inode, change func(*hold)) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	if h := hs.byInode[attr.Inode]; h != nil {
-		h.special = new(*attr)
+	if h := hs.byInode[inode]; h != nil {
+		change(h)
 	}
 }
 

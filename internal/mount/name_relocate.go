@@ -24,6 +24,7 @@ const (
 	parking                  // of a directory that has submounts, to the lobby; see name_submounts.go
 	fetching                 // of such a directory, from there
 	carrying                 // of a file that has a mount on it; see name_covers.go
+	expiring                 // of nothing, but a lease is ended; see name_leases.go
 )
 
 // moveRules says how often a try that ends in ESTALE is made again, for how long, and whether errTryAgain counts too.
@@ -36,6 +37,7 @@ var moveRules = [...]struct {
 	parking:  {0, dentry.ParkingPatience, false},
 	fetching: {stragglerPause, dentry.ParkingPatience, true},
 	carrying: {},
+	expiring: {},
 }
 
 // A moveKey has either a node or a place. Only one move is under way for each.

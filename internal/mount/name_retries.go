@@ -118,7 +118,7 @@ func (fs *filesystem) empty(r *request, at dentry.Place, change func(believed pa
 
 // foundAt returns what the caller's rmdir or rename has found at the name that it is to empty.
 func (fs *filesystem) foundAt(r *request, at dentry.Place) paddock.Inode {
-	if last := fs.trails.Of(r.thread()).Latest; last.At == at {
+	if last := fs.trails.Of(r.thread()).Latest; last.At == at && !fs.leases.Contradicts(last.Name, last.Inode) {
 		return last.Inode
 	}
 	return dentry.Unknown

@@ -34,8 +34,9 @@ func (fs *filesystem) lendDir(node uint64, answer *client.Answer) {
 	recalls := fs.dirLoans.Recalls.Load()
 	_, pinned := fs.pins.parents.Load(node)
 	switch whole, still := fs.client.StillDir(answer.Inode); {
-	case still && !pinned && !fs.isAstray(node, &whole.Attr):
+	case still && !pinned && len(fs.leases.OwedIn(node)) == 0 && !fs.isAstray(node, &whole.Attr):
 		*answer = whole
+		fs.acls.modes.noteACLs(node, &whole.Attr)
 		answer.AttrLasts = fs.dirLoans.Lend(node, answer, recalls)
 	case still:
 		answer.Attr = whole.Attr
@@ -57,7 +58,7 @@ func (fs *filesystem) fillDir(r *request, at dentry.Place, found *client.Answer,
 	fs.fillEntry(r, out, &found.Attr, at)
 	needsStep := had.Branched && had.SteppedCtime != found.Ctime // see parkMoved
 	if out.NodeId == had.ID && r.prompt() && !needsStep {
-		out.SetAttrTimeout(fs.loans.make(found.AttrLasts))
+		out.SetAttrTimeout(fs.attrLasts(found))
 	}
 }
 

@@ -35,6 +35,10 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		return fuse.OK
 	}
 	r := fs.begin(cancel, &in.InHeader)
+	fs.leases.Heard(r.thread())
+	if err := fs.passLeases(&r, in.NodeId); err != nil {
+		return r.end(err)
+	}
 	var answer client.Answer
 	var err error
 	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).
@@ -70,7 +74,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	}
 	status := r.end(err)
 	if r.prompt() && !dentry.IsTwin(in.NodeId) { // a recall would not reach a twin
-		out.SetTimeout(fs.loans.make(answer.AttrLasts))
+		out.SetTimeout(fs.attrLasts(&answer))
 	}
 	return status
 }
@@ -226,6 +230,8 @@ func (fs *filesystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fus
 	if fs.visitors.of(in) != nil { // for a watch, which needs none of the numbers
 		*out = fuse.StatfsOut{}
 		return fuse.OK
+	} else if fs.threads.Stack(proc.Thread(in.Pid)).IsOverlays() { // which asks this of each layer as it is mounted
+		fs.stopLeasing("an overlay")
 	}
 	r := fs.begin(cancel, in)
 	space, err := fs.client.Space(r.ctx)

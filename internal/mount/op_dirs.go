@@ -28,6 +28,9 @@ type openDir struct {
 
 func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
+	if r.isNFSServers() { // it can open nothing by its handle before it has opened a directory
+		fs.stopLeasing("NFS-Ganesha")
+	}
 	for second := fs.retries.underWay(r.thread()); !fs.nodes.Open(in.NodeId); {
 		// ESTALE has the kernel check the name again, which can bring back the node that is open. A second try can only wait for its close.
 		if !second || time.Since(r.ctx.began) > closePatience || !wait.For(r.ctx, lookPause) {
@@ -38,7 +41,7 @@ func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse
 	if err == nil {
 		open, inode := &openDir{Dir: dir, began: time.Now()}, r.inode
 		fs.listings.open(inode)
-		fs.forgetAttributes(&r, in.NodeId) // and that it has no ACL; see acls
+		fs.forgetAttributes(r.ctx, in.NodeId) // and that it has no ACL; see acls
 		dir.Omit = func(name string) bool { return fs.listings.cameAfter(inode, name, open.began) }
 		out.Fh = fs.dirs.add(open)
 	} else {

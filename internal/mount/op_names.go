@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -47,7 +48,9 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	had := fs.nodes.At(at)
 	r := fs.begin(cancel, in)
+	fs.leases.Heard(r.thread())
 	fs.gateway.noteLookup(&r)
+	hadLink := fs.nodes.LinkAt(at)
 	answer, err := fs.find(&r, name)
 	if p := fs.pins.crossed(at, fs.pickedAfter(&r, at)); p != nil {
 		fs.trails.Leave(r.thread())
@@ -58,7 +61,16 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return r.end(fs.spareDeparted(&r, at, dir, out))
 	}
 	now := dentry.Sighting{At: at, Name: schema.Link{Dir: r.inode, Name: name}, Inode: answer.Inode, Kind: answer.Mode & syscall.S_IFMT, Target: answer.Target, When: r.ctx.began}
-	source, how := fs.renameSource(&r, now), undisguised
+	source, refusal := fs.renameSource(&r, now)
+	if refusal == nil && answer.IsDir() {
+		var lift func()
+		lift, refusal = fs.withdrawMoved(&r, had, now)
+		defer lift()
+	}
+	if refusal != nil {
+		return r.end(errTryAgain)
+	}
+	how := undisguised
 	if err == nil {
 		how = fs.disguise(&r, source, now, &answer.Attr)
 	}
@@ -69,10 +81,19 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		if errors.Is(err, syscall.ENOENT) {
 			err = fs.fillListed(&r, name, out)
 		}
+		if errors.Is(err, syscall.ENOENT) && now.Inode == 0 {
+			if fs.lease(&r, now, out); out.EntryTimeout() > 0 {
+				err = nil // node 0 says that it is missing
+			}
+		}
 		return r.end(err)
 	}
 	if !answer.IsDir() || !fs.fillMoved(&r, had, source, now, &answer.Attr, out) {
 		fs.fillFound(&r, at, &answer, how == twinned, out)
+		// Only a name that is looked up a second time is leased, and only if nothing else rests on hearing the next look-up.
+		if answer.IsDir() && out.NodeId == had.ID && !had.Roams && !had.Pinned || hadLink.File == answer.Inode && out.AttrTimeout() > 0 && answer.Links == 1 {
+			fs.lease(&r, now, out)
+		}
 	}
 	return r.end(nil)
 }
@@ -115,7 +136,7 @@ func (fs *filesystem) fillFound(r *request, at dentry.Place, answer *client.Answ
 	case fs.linked.needsSpare(r.asker(), &answer.Attr):
 		out.Nlink++
 	case r.prompt():
-		out.SetAttrTimeout(fs.loans.make(answer.AttrLasts))
+		out.SetAttrTimeout(fs.attrLasts(answer))
 	}
 }
 
@@ -235,6 +256,18 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	r := fs.begin(cancel, &in.InHeader)
 	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: fs.nodes.Inode(in.Newdir), ToName: to, Flags: in.Flags}
 	source, target := dentry.Place{Parent: in.NodeId, Name: from}, dentry.Place{Parent: in.Newdir, Name: to}
+	fs.leases.Heard(r.thread())
+	moving := []schema.Link{{Dir: request.FromDir, Name: from}, {Dir: request.ToDir, Name: to}}
+	if in.Flags&unix.RENAME_EXCHANGE == 0 {
+		moving = moving[:1]
+	}
+	for _, name := range moving {
+		lift, err := fs.withdraw(r.ctx, r.thread(), name)
+		defer lift()
+		if err != nil {
+			return r.endChange(err)
+		}
+	}
 	moved, err := fs.publishRenamed(&r, &request)
 	if err == nil && in.Flags != 0 {
 		err = fs.rename(&r, source, target, request)

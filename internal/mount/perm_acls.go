@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -22,9 +23,9 @@ const recentFiles = 4096
 
 // acls keeps the kernel's copies of ACLs right.
 //
-// The kernel asks for a node's ACL when it checks anyone but the owner, and would keep it for as long as it has the node. It is let keep only
-// that a directory which is not open has none. It drops that when it asks for the attributes, as it does before each check once there is one,
-// since those are then not lent. But fgetxattr(2) never asks for them.
+// The kernel asks for a node's ACL when it checks anyone but the owner. It keeps that until it next asks for the attributes, or has a notice.
+// So a check goes by no older ACL than the attributes, if modes.noteACLs has seen those. But fgetxattr(2) never asks for them.
+// So the kernel is let keep only the ACL of a directory that is not open: that it has none, or the one that it has while it is lent.
 type acls struct {
 	// root has what the kernel was last given for the root.
 	root atomic.Pointer[api.Attr]
@@ -76,19 +77,48 @@ func (fs *filesystem) getACL(r *request, in *fuse.InHeader, name string) ([]byte
 	if name == acl.AccessName && attr.IsDir() {
 		fs.checkedDir(r, in.NodeId)
 	}
+	fs.acls.modes.noteACLs(in.NodeId, &attr)
 	list, err := namespace.ACLXattr(&attr, name)
+	kept := attr.IsDir() && !fs.listings.isOpen(r.inode) && (err != nil || name == acl.AccessName && fs.keepsACL(in.NodeId, &attr))
 	if err != nil && name == acl.AccessName && fs.acls.modes.of(in.NodeId).hadACL && r.asker().Stack().ChecksPermission() {
-		list, err = []byte(acl.OfMode(attr.Mode)), nil // the check may have begun with the mode that went with the ACL
+		list, err, kept = []byte(acl.OfMode(attr.Mode)), nil, false // the check may have begun with the mode that went with the ACL
 	}
-	if err == nil || !attr.IsDir() || fs.listings.isOpen(r.inode) {
-		fs.forgetAttributes(r, in.NodeId)
+	if !kept {
+		fs.forgetAttributes(r.ctx, in.NodeId)
 	}
 	return list, err
 }
 
+// keepsACL reports whether a directory is lent with these ACLs. If so, the kernel is made to drop them when it no longer is.
+func (fs *filesystem) keepsACL(node uint64, dir *api.Attr) bool {
+	if loan := fs.dirLoans.Of(dir.Inode, node); !time.Now().Before(loan.Until) || aclsOf(&loan.Attr) != aclsOf(dir) {
+		return false
+	}
+	fs.acls.modes.update(node, func(h *heldMode) {
+		if !h.dropping {
+			h.dropping = true
+			go fs.dropACLAfterLoan(node, dir.Inode)
+		}
+	})
+	return true
+}
+
+// dropACLAfterLoan acts while the loan's grants still hold.
+func (fs *filesystem) dropACLAfterLoan(node uint64, dir paddock.Inode) {
+	for {
+		left := time.Until(fs.dirLoans.Of(dir, node).Until.Add(cache.Slack / 2))
+		if left <= 0 {
+			break
+		}
+		time.Sleep(left)
+	}
+	fs.acls.modes.update(node, func(h *heldMode) { h.dropping = false })
+	fs.device.ForgetAttributes(node)
+}
+
 // forgetAttributes has the kernel give the request's reply to its caller, and keep nothing of it.
-func (fs *filesystem) forgetAttributes(r *request, node uint64) {
-	fs.acls.modes.await(r.ctx, node)
+func (fs *filesystem) forgetAttributes(ctx context.Context, node uint64) {
+	fs.acls.modes.await(ctx, node)
 	fs.device.ForgetAttributes(node)
 }
 

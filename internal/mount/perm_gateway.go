@@ -19,7 +19,7 @@ import (
 // NFS-Ganesha opens files as root, and judges its clients itself, by what stat(2) shows. Built without ACLs, as Debian's is,
 // it takes the mask for the owning group's rights. So it is shown a mode and a group that admit nobody whom the ACL refuses.
 //
-// Each of its stats reaches the mount, since the attributes of an inode that has an ACL are never lent.
+// Each of its stats reaches the mount, since nothing that has an ACL is lent once it has come. See stopLeasing.
 const nfsServer = "ganesha.nfsd"
 
 // nfsThreads is more than that server has by default.
@@ -45,7 +45,7 @@ func (fs *filesystem) foldACL(r *request, in *fuse.GetAttrIn, attr *api.Attr, ou
 		return
 	}
 	out.Mode, out.Gid = access.Folded(attr)
-	fs.forgetAttributes(r, in.NodeId)
+	fs.forgetAttributes(r.ctx, in.NodeId)
 }
 
 // isNFSServers reports whether that server asks as root, for a user whom it does not name.

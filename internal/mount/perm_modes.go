@@ -22,6 +22,8 @@ const maxOffers = 256
 type modes struct {
 	mu     sync.Mutex
 	byNode map[uint64]*heldMode
+	// dropACLs has the kernel forget a node's.
+	dropACLs func(node uint64) bool
 }
 
 type ownedMode struct{ mode, uid, gid uint32 }
@@ -34,13 +36,17 @@ type heldMode struct {
 	last             ownedMode
 	changes, settled uint32
 	hadACL           bool
-	lookups          uint64
+	// acls are the only ones that the kernel can be keeping for a directory. dropping says that a timer will drop them.
+	acls     [2]string
+	dropping bool
+	lookups  uint64
 	// settling is closed when the visitor that is at work, if any, has ended.
 	settling chan struct{}
 }
 
 // note is for the attributes in a reply, which adds so many to the kernel's count of look-ups.
 func (ms *modes) note(node uint64, attr *api.Attr, lookups uint64) {
+	defer ms.noteACLs(node, attr)
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	if ms.byNode == nil {
@@ -48,13 +54,27 @@ func (ms *modes) note(node uint64, attr *api.Attr, lookups uint64) {
 	}
 	held, now := ms.byNode[node], ownedModeOf(attr)
 	if held == nil {
-		held = &heldMode{last: now}
+		held = &heldMode{last: now, acls: aclsOf(attr)}
 		ms.byNode[node] = held
 	}
 	if held.last != now {
 		held.last, held.changes = now, held.changes+1
 	}
 	held.lookups, held.hadACL = held.lookups+lookups, held.hadACL || attr.ACL != ""
+}
+
+func aclsOf(attr *api.Attr) [2]string { return [2]string{attr.ACL, attr.DefaultACL} }
+
+// noteACLs comes before a reply that has a directory's attributes or one of its ACLs.
+func (ms *modes) noteACLs(node uint64, attr *api.Attr) {
+	if attr.IsDir() {
+		ms.update(node, func(h *heldMode) {
+			if h.acls != aclsOf(attr) {
+				h.acls = aclsOf(attr)
+				ms.dropACLs(node)
+			}
+		})
+	}
 }
 
 // update does nothing if the kernel has forgotten the node.

@@ -55,7 +55,7 @@ func (fs *filesystem) publishMoved(r *request, inode paddock.Inode, isDir bool) 
 func (fs *filesystem) lookedUp(r *request, name schema.Link) (_ paddock.Inode, isDir bool, _ error) {
 	trail := fs.trails.Of(r.thread())
 	for _, seen := range []dentry.Sighting{trail.Latest, trail.Source} {
-		if seen.Name == name && seen.Inode != 0 {
+		if seen.Name == name && seen.Inode != 0 && !fs.leases.Contradicts(name, seen.Inode) {
 			return seen.Inode, seen.Kind == syscall.S_IFDIR, nil
 		}
 	}

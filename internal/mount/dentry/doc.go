@@ -4,6 +4,7 @@
 //	names.go     what is at each name
 //	lobby.go     the hidden directory in which nodes wait between two names
 //	trails.go    each thread's last look-ups, which show a rename
+//	leases.go    the names that the kernel may use without a request
 //	dirloans.go  the directories whose attributes the kernel may use without a request
 //
 // The files of package mount whose names begin with name_ decide what to do about it.

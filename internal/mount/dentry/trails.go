@@ -29,6 +29,8 @@ type Trails struct {
 type trail struct {
 	// The kernel asks for a name twice running if it held another node there, so source outlasts that.
 	Source, Latest Sighting
+	// Before is when it was last heard from before it came to the latest name.
+	Before time.Time
 	// File is the latest that found a regular file.
 	File Sighting
 	// stepped says that a directory's attributes have been asked for since.
@@ -90,14 +92,15 @@ func (t Trails) Follow(by proc.Thread, now Sighting) (source Sighting) {
 	seen := t.Of(by)
 	switch {
 	case seen.stepped:
+		seen.Before = seen.SteppedAt
 	case seen.Latest.At == now.At:
 		source = seen.Source
 	default:
-		source = seen.Latest
+		source, seen.Before = seen.Latest, seen.Latest.When
 	}
 	if now.Kind == syscall.S_IFREG {
 		seen.File = now
 	}
-	t.Threads.Add(by, trail{Source: source, Latest: now, File: seen.File, SteppedAt: seen.SteppedAt})
+	t.Threads.Add(by, trail{Source: source, Latest: now, Before: seen.Before, File: seen.File, SteppedAt: seen.SteppedAt})
 	return source
 }

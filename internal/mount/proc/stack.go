@@ -51,3 +51,12 @@ func (s Stack) ChecksPermission() bool { return s.has(" fuse_permission") }
 
 // Steps reports whether a request for attributes is for the right to search a directory on a path.
 func (s Stack) Steps() bool { return s.ChecksPermission() && s.has(" link_path_walk") }
+
+// MayUseName is false only of a request for a directory's attributes that is seen to be neither for a step along a path, nor for a look-up by a stacked filesystem.
+func (s Stack) MayUseName() bool { return s.MayStep() || s.has(" lookup_one") }
+
+// MayStep is Steps, or true if the stack does not reach the start of its call, as that of a thread which a signal has woken may not.
+func (s Stack) MayStep() bool { return s.Steps() || !s.has("syscall") && !s.has(" ret_from_fork") }
+
+// IsOverlays reports whether a request is made for an overlay filesystem.
+func (s Stack) IsOverlays() bool { return s.has(" ovl_") }

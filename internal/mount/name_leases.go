@@ -1,0 +1,237 @@
+package mount
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client/cache"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+const (
+	// leaseReview is how often the callers that have been given leases, and have not been heard from since, are looked at.
+	leaseReview = 100 * time.Millisecond
+	// leasePurge is how often those that are over are forgotten.
+	leasePurge = 10 * time.Second
+	// maxExpirers bounds the threads that end leases for one request.
+	maxExpirers = 4
+	// unreachableFor is how long nothing is leased after the mount has found no way to a directory, and so had to wait a lease out.
+	unreachableFor = time.Minute
+)
+
+// leases gives names their timeouts, and ends them. See dentry.Leases for the rules.
+type leases struct {
+	*dentry.Leases
+	granted wait.Bell
+	// unreachable is when the mount last found no way to a directory.
+	unreachable atomic.Pointer[time.Time]
+	// See stopLeasing.
+	stopped  atomic.Bool
+	stopping sync.Once
+}
+
+// lease gives the name in the reply to a look-up its timeout, if any.
+func (fs *filesystem) lease(r *request, found dentry.Sighting, out *fuse.EntryOut) {
+	if last := fs.leases.unreachable.Load(); last != nil && time.Since(*last) < unreachableFor || !lendsDirs() || fs.isOwn(r.thread()) {
+		return
+	}
+	if term := fs.leases.Grant(r.thread(), found, out.NodeId, fs.nameLasts); term > 0 {
+		out.SetEntryTimeout(term)
+		fs.holds.leased(found.Inode, term)
+		fs.leases.granted.Ring()
+	}
+}
+
+func (fs *filesystem) nameLasts(found dentry.Sighting) time.Duration {
+	if fs.leases.stopped.Load() {
+		return 0
+	}
+	return fs.loans.make(fs.client.NameLasts(found.Name, found.Inode))
+}
+
+// stopLeasing is for a user of the mount that needs every look-up heard. An overlay uses a lower name with no check of its directory.
+// It returns once no name is leased, and nothing that has an ACL is lent. Neither ever is again.
+func (fs *filesystem) stopLeasing(user string) {
+	fs.leases.stopping.Do(func() {
+		fs.log.Info("the kernel is leased no more names", "for", user)
+		fs.leases.stopped.Store(true)
+		time.Sleep(time.Until(fs.loans.lastLapse()))
+	})
+}
+
+// recallLeases returns once every path through the directories of the leases under the key makes a request.
+func (fs *filesystem) recallLeases(key schema.Link) (owed []*dentry.Lease) {
+	owed = fs.leases.Recall(key)
+	shut := map[uint64]bool{}
+	for _, l := range owed {
+		if !shut[l.At.Parent] {
+			shut[l.At.Parent] = true
+			fs.takeBackLoan(l.Name.Dir)
+			fs.device.ForgetAttributes(l.At.Parent) // for a loan that was taken too late to be known of
+		}
+	}
+	return owed
+}
+
+// withdrawMoved is withdraw for a look-up that has found a directory, and so moves it if the kernel has it elsewhere.
+func (fs *filesystem) withdrawMoved(r *request, had dentry.Alias, now dentry.Sighting) (lift func(), err error) {
+	// A visitor that came to this very name might wait for this look-up.
+	if leased := fs.leases.PlaceOf(now.Inode); leased == now.At || leased == (dentry.Place{}) && had.Inode == now.Inode {
+		return func() {}, nil
+	}
+	return fs.withdraw(r.ctx, r.thread(), dentry.RecordOf(now.Inode))
+}
+
+// passLeases is for a request for a directory's attributes. If a name in it may be used next, it waits until none is owed.
+// Other callers must not wait, since they may hold the directory's lock.
+func (fs *filesystem) passLeases(r *request, node uint64) error {
+	owed := fs.leases.OwedIn(node)
+	if len(owed) == 0 || fs.helperOf(r.thread()).isEchoed() || !r.asker().Stack().MayUseName() {
+		return nil
+	}
+	return fs.endLeases(r.ctx, r.thread(), owed)
+}
+
+// withdraw is for a name that the kernel is about to move, and whose timeout would go with it. It ends the lease, and grants no other until lift is called.
+func (fs *filesystem) withdraw(ctx context.Context, caller proc.Thread, key schema.Link) (lift func(), err error) {
+	lift = fs.leases.Bar(key)
+	return lift, fs.endLeases(ctx, caller, fs.recallLeases(key))
+}
+
+// endLeases returns once none of them is owed. It waits for all at once, and so for one term at most after their replies have been taken.
+func (fs *filesystem) endLeases(ctx context.Context, caller proc.Thread, owed []*dentry.Lease) error {
+	for began := time.Now(); len(owed) > 0; {
+		var expirers []*move
+		untaken := map[*dentry.Lease]bool{}
+		owed = slices.DeleteFunc(owed, func(l *dentry.Lease) bool {
+			due, ended := fs.leases.Due(l)
+			if due && ended == nil {
+				untaken[l] = true
+			} else if last := fs.leases.unreachable.Load(); due && len(expirers) < maxExpirers && (last == nil || last.Before(began)) {
+				expire := func() error { return fs.expire(caller, l, ended) }
+				expirers = append(expirers, fs.relocate(&move{try: expire}, moveKey{kind: expiring, at: l.At}))
+			}
+			return !due
+		})
+		fs.lookAtCallers(func(reply *dentry.Reply) bool { return untaken[reply.Lease] })
+		var progress chan struct{}
+		if len(owed) == 0 {
+			break
+		} else if len(expirers) > 0 {
+			progress = expirers[0].done
+		}
+		select {
+		case <-progress:
+		case <-time.After(min(lookPause+time.Since(began)/8, leaseReview)):
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil || time.Since(began) > max(fs.client.Patience(), 2*cache.LongestLoan) {
+			return paddock.ErrUnavailable
+		}
+	}
+	return nil
+}
+
+// lookAtCallers asks /proc whether the chosen replies have been taken.
+func (fs *filesystem) lookAtCallers(chosen func(*dentry.Reply) bool) {
+	for _, reply := range fs.leases.Untaken() {
+		if t := reply.To; chosen(reply) && (t.IsOutsideFUSE() || !fs.device.MayOwe(uint32(t)) && t.IsAsleep() || reply.HasRun()()) {
+			fs.leases.Taken(reply)
+		}
+	}
+}
+
+// expire has a visitor make the kernel check a name again, and answers with no timeout. That asks no server, and takes no lock if the name exists.
+//
+// ESTALE has the kernel walk a path a second time, and then believe no timeout. The visitor first opens the name, so that this
+// look-up cannot bring in a new inode. If that open already makes a look-up, the timeout has gone.
+func (fs *filesystem) expire(caller proc.Thread, l *dentry.Lease, ended func()) error {
+	var refuses, holds, heard atomic.Bool
+	parent := l.At.Parent
+	v := &visit{ofRoot: parent == fuse.FUSE_ROOT_ID}
+	// A notice just before a reply has the kernel ignore the attributes in it.
+	v.attr = func() (api.Attr, error) {
+		if refuses.Swap(false) {
+			return api.Attr{}, syscall.ESTALE
+		}
+		fs.forgetAttributes(context.Background(), parent)
+		return api.Attr{Inode: l.Name.Dir, Mode: syscall.S_IFDIR | 0o111}, nil
+	}
+	v.lookUp = func(at dentry.Place, out *fuse.EntryOut) error {
+		heard.Store(at == l.At)
+		if at != l.At || !holds.Load() || l.Node == 0 || dentry.IsDir(l.Node) && (fs.nodes.At(at).ID != l.Node || !fs.nodes.Hold(l.Node)) {
+			return errTryAgain
+		}
+		out.NodeId, out.Generation, out.Attr = l.Node, fs.generation(l.Inode), fuse.Attr{Ino: uint64(l.Inode), Mode: l.Kind}
+		fs.holds.again(l.Inode)
+		fs.acls.modes.update(l.Node, func(h *heldMode) { h.lookups++ })
+		fs.forgetAttributes(context.Background(), l.Node)
+		return nil
+	}
+	var reached atomic.Bool
+	err := fs.visitNode(caller, parent, v, func(dir int) error {
+		reached.Store(true)
+		open := func() (closeIt func(), found bool) {
+			fd, err := unix.Openat2(dir, l.At.Name, &unix.OpenHow{Flags: unix.O_PATH | unix.O_NOFOLLOW, Resolve: unix.RESOLVE_NO_XDEV})
+			if err != nil {
+				return func() {}, err == unix.EXDEV // what is mounted on the name holds it
+			}
+			return func() { unix.Close(fd) }, true
+		}
+		letGo, found := open()
+		defer letGo()
+		if holds.Store(found); !heard.Load() {
+			refuses.Store(true)
+			letGo, found = open()
+			letGo()
+		}
+		if heard.Load() && found == holds.Load() {
+			ended()
+		} else {
+			time.Sleep(lookPause) // so that the next try does not follow at once
+		}
+		return nil
+	})
+	if !reached.Load() {
+		fs.leases.unreachable.Store(new(time.Now()))
+	}
+	return err
+}
+
+// reviewLeases runs until ctx ends. A lease is remembered for as long as a rename that used it can wait for a server.
+func (fs *filesystem) reviewLeases(ctx context.Context) {
+	purges := time.NewTicker(leasePurge)
+	defer purges.Stop()
+	var review <-chan time.Time
+	for granted := fs.leases.granted; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-purges.C:
+			fs.leases.Purge(fs.client.Patience() + pinLasts)
+		case <-granted:
+			granted, review = nil, time.After(leaseReview)
+		case <-review:
+			fs.lookAtCallers(func(reply *dentry.Reply) bool { return time.Since(reply.Sent) > leaseReview/2 })
+			unbacked, more := fs.leases.Review(fs.nameLasts)
+			for _, l := range unbacked {
+				fs.recallLeases(l.Name)
+			}
+			if granted = fs.leases.granted; more {
+				granted.Ring()
+			}
+		}
+	}
+}

@@ -1,0 +1,52 @@
+# Leasing names to the kernel
+
+## The problem
+
+A file of the main job cost a mount about 150 requests, and about 100 of them were look-ups along paths that had not changed. Names had been [lent twice](lent-directories.md), and taken out twice.
+A name's timeout has three faults. It starts whenever its caller next runs. It travels with the name when the kernel moves that. And the notice that ends it waits for the directory's lock, and before Linux 6.5 also detaches mounts.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Wait each lease out, with a notice where the kernel has one | A trial did this, and reached 38 requests a file for root. Recalls had to be confirmed out of order, which changed the protocol. Terms came out of a budget. A change by the same mount was sent back with `ESTALE`, which spent the kernel's only retry. On Linux 6.1 replacing a busy input took 0.57 s, and `rm -r` of a used tree 16 s. A caller that got no processor for 4 s left a stale name. Not kept. |
+| Give timeouts only to a thread of the mount | It knows when its timeout starts. But it runs outside any program's call, so `umount` can find the mount busy. Not built. |
+| **Shut the directory, and end the lease there** | The kernel checks a directory before it uses a name in it, and a notice that takes no lock makes it ask. Kept. |
+
+The third is the design that was [removed the second time](../bugs/permissions/bug-calls-waited-for-lent-names.md). Its idea was sound. What failed, and what is different now:
+
+| Then | Now |
+|---|---|
+| Nobody looked at a caller until the next path came, so every lease that had ever been given was still owed. One `ls` took 202 s. | Callers are looked at within 0.2 s, and a lease lapses by itself. |
+| Leases were waited out one after another, and no signal ended the wait. | All are waited for at once, under the request's own context. |
+| Ending a lease walked the whole path, and could need servers. | It opens the directory by its handle, and asks no server. A notice ahead of each reply has the kernel ignore the attributes. |
+| Only directories were lent, and only where everybody could search. | Files, links and missing names are too, in any tree. |
+
+It needs no change of protocol, and takes the same path on every kernel. A change never waits for a lease, and the wait that is left falls on the node that has the slow caller.
+
+## Rules that were not obvious
+
+- **A recall of the inode's record ends the name's lease too.** The kernel judges `chmod` and the sticky bit by the owner that the last look-up gave it.
+- **A lease is ended before its name moves,** whether by a rename or by a look-up elsewhere. Otherwise a late reply puts its timeout on the new name. The trial had no such rule for look-ups, and once lost a submount in `mounts-follow-two-quick-renames`. That may have been the cause, but we could not show it.
+- **A rename's source may not be heard.** It can have changed only if a lease was recalled since the caller's last request, or that request is over 0.25 s old. Only then is `/proc` asked. A rename whose names cannot be seen gets `EINTR` if such a name has changed in a directory that it has locked.
+- **Only a path waits.** A create checks its directory under that directory's lock, which the end of a missing name's lease needs.
+- **An overlay checks only its top layer's directory.** We guessed that every use of a name follows a check, and `overlay-shows-no-replaced-name` then showed an old file. A mount stops leasing when an overlay is made on it.
+
+One process of the trial once stopped answering, and its log was lost. None of the trial's code for recalls, notices or metrics is here, and no run of this design has crashed.
+
+## ACLs
+
+Anybody but the owner has the kernel ask for an ACL at each check. A lent directory's ACL is now kept, so a tree beneath a default ACL costs what one of mode 2770 does.
+
+**The top directory's ACL is never kept** by Linux 6.12 or 7.3, which make that inode before they hear that the filesystem has ACLs. That is one request for each absolute path, 16 for a file, and now the largest part.
+A small FUSE program showed that a synchronous `INIT` does not help. Mounting a subdirectory of a hidden top would, but the mount table would then show a bind mount, which `mount -a` and other tools treat differently.
+
+## What it gains
+
+GAINS
+
+## Next
+
+- A directory that is being written to costs a request for its attributes, and one for its ACL, at each of about seven checks a file. A stat sends the same request, so only a delegation of the directory can lend those.
+- A file's ACL is asked for at each open, and the notice that keeps the kernel from holding it also voids the loan of its attributes.
+- Leases and loans last 2 s. At 50 files a second a mount renews about six names for each file. Longer ones need a longer window.
