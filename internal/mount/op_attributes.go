@@ -69,7 +69,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	fs.acls.note(&answer.Attr, r.ctx.began)
 	fillAttr(&out.Attr, &answer.Attr)
 	fs.foldACL(&r, in, &answer.Attr, &out.Attr)
-	if fs.linked.looksUnlinked(&answer.Attr) && r.thread().IsIn(unix.SYS_LINKAT) {
+	if fs.linked.looksUnlinked(&answer.Attr) && r.asker().IsIn(unix.SYS_LINKAT) {
 		out.Nlink, answer.AttrLasts = out.Nlink+1, 0
 	}
 	status := r.end(err)
@@ -93,12 +93,12 @@ func (fs *filesystem) stat(r *request, node uint64) (client.Answer, error) {
 	file := fs.inodes.Use(r.inode)
 	defer file.Done()
 	// The kernel passes on a reply that it ignores. A check of permissions would go by what it held before.
-	if size, shrunk := file.HasShrunkUnseen(answer.Size); shrunk && r.thread().IsInStat() {
+	if size, shrunk := file.HasShrunkUnseen(answer.Size); shrunk && r.asker().IsInStat() {
 		kernel{fs}.Expire(r.inode)
 		answer.Size, answer.AttrLasts = size, 0
 		return answer, nil
 	}
-	if file.IsChanging(answer.Size) && r.thread().HoldsFileLock() {
+	if file.IsChanging(answer.Size) && r.asker().HoldsFileLock() {
 		file.Locked()
 	}
 	size, err := file.Stat(r.ctx, uint32(r.thread()), answer.Size)
@@ -108,9 +108,9 @@ func (fs *filesystem) stat(r *request, node uint64) (client.Answer, error) {
 	if !file.ShunsDrops() {
 		return answer, err
 	}
-	if r.thread().IsInStat() {
+	if r.asker().IsInStat() {
 		kernel{fs}.Expire(r.inode)
-	} else if held := file.HeldMtime(answer.Mtime); held != answer.Mtime && fs.threads.Stack(r.thread()).ChecksPermission() {
+	} else if held := file.HeldMtime(answer.Mtime); held != answer.Mtime && r.asker().Stack().ChecksPermission() {
 		answer.Mtime, answer.AttrLasts = held, 0
 	}
 	return answer, err
@@ -230,10 +230,11 @@ func (fs *filesystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fus
 	if fs.visitors.of(in) != nil { // for a watch, which needs none of the numbers
 		*out = fuse.StatfsOut{}
 		return fuse.OK
-	} else if fs.threads.Stack(proc.Thread(in.Pid)).IsOverlays() { // which asks this of each layer as it is mounted
-		fs.stopLeasing("an overlay")
 	}
 	r := fs.begin(cancel, in)
+	if r.asker().Stack().IsOverlays() { // which asks this of each layer as it is mounted
+		fs.stopLeasing("an overlay")
+	}
 	space, err := fs.client.Space(r.ctx)
 	var limits *api.LimitsReply
 	if err == nil {

@@ -23,12 +23,6 @@ func (t Thread) IsIn(number int) bool { return t.Record().IsIn(number) }
 // MayBeIn is Caller.MayBeIn.
 func (t Thread) MayBeIn(number int) bool { return t.Record().MayBeIn(number) }
 
-// IsInStat is Caller.IsInStat.
-func (t Thread) IsInStat() bool { return t.Record().IsInStat() }
-
-// HoldsFileLock is Caller.HoldsFileLock.
-func (t Thread) HoldsFileLock() bool { return t.Record().HoldsFileLock() }
-
 // IsExecuting is Caller.IsExecuting.
 func (t Thread) IsExecuting() bool { return t.Record().IsExecuting() }
 
