@@ -3,10 +3,13 @@ package mount
 import (
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/mount/dentry"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // statDir spares a busy directory's server the checks of permissions.
@@ -16,7 +19,7 @@ import (
 // So it is if a directory that the kernel has in it may have left, since parkMoved goes by the times.
 func (fs *filesystem) statDir(r *request, node uint64) (client.Answer, error) {
 	if fs.dirLoans.NeedsNoTimes(r.inode, node) {
-		if record, cached := fs.client.CachedRecord(r.inode); cached && r.asker().Stack().ChecksPermission() {
+		if record, cached := fs.client.CachedRecord(r.inode); cached && fs.onlyChecks(r.asker()) {
 			return client.Answer{Attr: record, Partial: true}, nil
 		}
 	}
@@ -25,6 +28,18 @@ func (fs *filesystem) statDir(r *request, node uint64) (client.Answer, error) {
 		fs.dirLoans.Update(r.inode, node, func(l *dentry.DirLoan) { l.BusyUntil = time.Now().Add(left) })
 	}
 	return answer, err
+}
+
+// onlyChecks reports whether a request for a directory's attributes is for a check of permissions.
+// These calls make no other, except through an overlay. A stack costs more to read than a call.
+func (fs *filesystem) onlyChecks(by *proc.Caller) bool {
+	switch by.Call().Number {
+	case unix.SYS_OPENAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_MKDIRAT:
+		if !fs.leases.stopped.Load() {
+			return true
+		}
+	}
+	return by.Stack().ChecksPermission()
 }
 
 // recallInode is for client.OnRecall. With a directory's times goes the word that it has no other entries.
