@@ -47,10 +47,19 @@ func (fs *filesystem) lease(r *request, found dentry.Sighting, out *fuse.EntryOu
 	if last := fs.leases.unreachable.Load(); last != nil && time.Since(*last) < unreachableFor || !lendsDirs() || fs.isOwn(r.thread()) {
 		return
 	}
-	if term := fs.leases.Grant(r.thread(), found, out.NodeId, fs.nameLasts); term > 0 {
+	// The kernel judges a chmod by the owner that it holds, and asks for none. It may ignore the one in this reply. See modes.
+	if held := fs.acls.modes.of(out.NodeId); held.settled < held.changes {
+		out.SetAttrTimeout(0) // so that a request for the attributes settles that
+		return
+	}
+	term := fs.leases.Grant(r.thread(), found, out.NodeId, fs.nameLasts)
+	if term == 0 {
+		return
+	}
+	fs.leases.granted.Ring()
+	if now, _ := fs.client.CachedRecord(found.Inode); found.Inode == 0 || ownedModeOf(&now) == (ownedMode{out.Mode, out.Uid, out.Gid}) {
 		out.SetEntryTimeout(term)
 		fs.holds.leased(found.Inode, term)
-		fs.leases.granted.Ring()
 	}
 }
 
@@ -147,7 +156,7 @@ func (fs *filesystem) endLeases(ctx context.Context, caller proc.Thread, owed []
 // lookAtCallers asks /proc whether the chosen replies have been taken.
 func (fs *filesystem) lookAtCallers(chosen func(*dentry.Reply) bool) {
 	for _, reply := range fs.leases.Untaken() {
-		if t := reply.To; chosen(reply) && (t.IsOutsideFUSE() || !fs.device.MayOwe(uint32(t)) && t.IsAsleep() || reply.HasRun()()) {
+		if t := reply.To; chosen(reply) && (t.IsOutsideLookUp() || !fs.device.MayOwe(uint32(t)) && t.IsAsleep() || reply.HasRun()()) {
 			fs.leases.Taken(reply)
 		}
 	}

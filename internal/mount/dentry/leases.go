@@ -14,8 +14,8 @@ import (
 const (
 	// maxLeases bounds those that are remembered.
 	maxLeases = 1 << 16
-	// rounding is what the kernel may add to a timeout: two ticks, at 100 a second.
-	rounding = 20 * time.Millisecond
+	// rounding is what the kernel may add to a timeout: two ticks at 100 a second, and five more by which its count of them can lag.
+	rounding = 100 * time.Millisecond
 	// margin is how long a lease is backed beyond its end, unless it is a suspect.
 	margin = cache.Slack / 2
 )

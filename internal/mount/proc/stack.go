@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -35,7 +36,14 @@ func (s Stack) Renames() bool {
 func (s Stack) Truncates() bool { return s.has(" notify_change") }
 
 // IsOutsideFUSE reports whether the thread has ended, or is seen to sleep where no call of FUSE is under way.
-func (t Thread) IsOutsideFUSE() bool {
+func (t Thread) IsOutsideFUSE() bool { return t.isOutside(" fuse_") }
+
+// IsOutsideLookUp is the same for FUSE's look-ups of names.
+func (t Thread) IsOutsideLookUp() bool {
+	return t.isOutside(" fuse_lookup", " fuse_dentry_revalidate", " fuse_atomic_open")
+}
+
+func (t Thread) isOutside(functions ...string) bool {
 	// The stack of a thread that runs can come out in part. This one is off its processor first, and gets no other turn until after.
 	turns := t.read("schedstat")
 	_, running, _ := t.BlockedIn()
@@ -43,7 +51,7 @@ func (t Thread) IsOutsideFUSE() bool {
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) {
 		return true
 	}
-	return !running && Stack(text).has("+0x") && !Stack(text).has(" fuse_") && bytes.Equal(t.read("schedstat"), turns)
+	return !running && Stack(text).has("+0x") && !slices.ContainsFunc(functions, Stack(text).has) && bytes.Equal(t.read("schedstat"), turns)
 }
 
 // ChecksPermission reports whether a request for attributes needs only the mode and the owners.
