@@ -30,12 +30,12 @@ func (fs *filesystem) statDir(r *request, node uint64) (client.Answer, error) {
 	return answer, err
 }
 
-// onlyChecks reports whether a request for a directory's attributes is for a check of permissions.
+// onlyChecks reports whether a request for a directory's attributes, or for an ACL, is for a check of permissions.
 // These calls make no other, except through an overlay. A stack costs more to read than a call.
 func (fs *filesystem) onlyChecks(by *proc.Caller) bool {
 	switch by.Call().Number {
 	case unix.SYS_OPENAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_MKDIRAT:
-		if !fs.leases.stopped.Load() {
+		if lendsDirs() && !fs.leases.stopped.Load() {
 			return true
 		}
 	}

@@ -232,7 +232,7 @@ func (fs *filesystem) StatFs(cancel <-chan struct{}, in *fuse.InHeader, out *fus
 		return fuse.OK
 	}
 	r := fs.begin(cancel, in)
-	if r.asker().Stack().IsOverlays() { // which asks this of each layer as it is mounted
+	if by := r.asker(); by.MayBeIn(unix.SYS_MOUNT) || by.IsIn(unix.SYS_FSCONFIG) || by.Stack().IsOverlays() { // which asks this of each layer as it is mounted
 		fs.stopLeasing("an overlay")
 	}
 	space, err := fs.client.Space(r.ctx)

@@ -83,6 +83,10 @@ func (fs *filesystem) getACL(r *request, in *fuse.InHeader, name string) ([]byte
 	if err != nil && name == acl.AccessName && fs.acls.modes.of(in.NodeId).hadACL && r.asker().Stack().ChecksPermission() {
 		list, err, kept = []byte(acl.OfMode(attr.Mode)), nil, false // the check may have begun with the mode that went with the ACL
 	}
+	// A check takes EAGAIN for "go by the mode", and keeps nothing. That spares the notice, which would also end the loan of the file's attributes.
+	if err == syscall.ENODATA && name == acl.AccessName && !attr.IsDir() && fs.onlyChecks(r.asker()) {
+		return nil, syscall.EAGAIN
+	}
 	if !kept {
 		fs.forgetAttributes(r.ctx, in.NodeId)
 	}

@@ -38,6 +38,10 @@ One process of the trial once stopped answering, and its log was lost. None of t
 
 Anybody but the owner has the kernel ask for an ACL at each check. A lent directory's ACL is now kept, so a tree beneath a default ACL costs what one of mode 2770 does.
 
+That leaves one old answer. While the mount is stopped or dead, `getxattr` of a directory that is reached with no check, as the top of a bind mount is, shows the ACL that the kernel kept. It already did so for a directory that had none. Without `keepsACL` it would not, and each step beneath an ACL would cost two requests.
+
+A check of a file that has no ACL is answered with `EAGAIN`, which the kernel takes for "go by the mode" and does not keep. The notice that did that job also voided the file's attributes. It trades one request for one look in `/proc` at each open.
+
 **The top directory's ACL is never kept** by Linux 6.12 or 7.3, which make that inode before they hear that the filesystem has ACLs. That is one request for each absolute path, 16 for a file, and now the largest part.
 A small FUSE program showed that a synchronous `INIT` does not help. Mounting a subdirectory of a hidden top would, but the mount table would then show a bind mount, which `mount -a` and other tools treat differently.
 
@@ -48,5 +52,5 @@ GAINS
 ## Next
 
 - A directory that is being written to costs a request for its attributes, and one for its ACL, at each of about seven checks a file. A stat sends the same request, so only a delegation of the directory can lend those.
-- A file's ACL is asked for at each open, and the notice that keeps the kernel from holding it also voids the loan of its attributes.
+- A file's ACL is asked for at each open. The kernel cannot be let keep it, since `fgetxattr` would show it while the mount is stopped.
 - Leases and loans last 2 s. At 50 files a second a mount renews about six names for each file. Longer ones need a longer window.
