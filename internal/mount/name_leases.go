@@ -82,7 +82,7 @@ func (fs *filesystem) stopLeasing(user string) {
 
 // recallLeases returns once every path through the directories of the leases under the key makes a request.
 func (fs *filesystem) recallLeases(key schema.Link) (owed []*dentry.Lease) {
-	owed = fs.leases.Recall(key)
+	owed = fs.leases.Recall(key, fs.nameLasts)
 	shut := map[uint64]bool{}
 	for _, l := range owed {
 		if !shut[l.At.Parent] {

@@ -47,7 +47,28 @@ A small FUSE program showed that a synchronous `INIT` does not help. Mounting a 
 
 ## What it gains
 
-GAINS
+FUSE requests on one mount of Linux 7.3, from its trace, in one run of 5 s each. Files were offered at 100 a second, and job starts at 10. The machine was busy, so only counts are given.
+Before, the mount fell behind, so those counts are divided by the files that it did make, and are rough.
+
+| | Before | Leases |
+|---|---|---|
+| A file, as root | 150 | 38 |
+| A file, as a member of a group, in trees of mode 2770 | 280 | 65 |
+| A file, beneath a default ACL | 370 | 65 |
+| A job start, as that member | 3,300 | 770 |
+
+The aim of 27 is missed. Of the 65, 14 are the top directory's ACL, about 15 are checks of directories that are being written to, 4 are files' ACLs, about 5 renew leases, and 13 open, read and close.
+
+| Smaller steps | Gain by itself |
+|---|---|
+| A change of a directory spares the missing names that have their own grants | A job start fell from 890 requests to 770. The rest had been the mount's own threads, ending leases that were still true. |
+| `EAGAIN` for a file that has no ACL | A warm task of five opens fell from 40 requests to 35, and rose from 15 looks in `/proc` to 20. |
+| No stack is read where the call's number shows a check | Checks of busy directories fell from 14% of the mount's profile to 7%. |
+
+## How it was tested
+
+Without the wait in `passLeases`, `leased-names-go-at-once` fails, and so does the torture, whose recorded load uses leased names while mounts are paused and killed.
+We first counted a reply as taken only when its caller looked up another name, or was outside FUSE. A caller that went straight into the wait for a lock then held up its directory (`leased-name-goes-beside-a-lock-waiter`).
 
 ## Next
 

@@ -170,11 +170,15 @@ func (ls *Leases) Untaken() (replies []*Reply) {
 }
 
 // Recall returns the leases that it has made owed, or found so. Their directories' attributes must be taken back before the recall is confirmed.
-func (ls *Leases) Recall(key schema.Link) (owed []*Lease) {
+// It spares a missing name that still lasts after a recall of MissingIn, and so has a grant of its own.
+func (ls *Leases) Recall(key schema.Link, lasts func(Sighting) time.Duration) (owed []*Lease) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	now := time.Now()
 	for l := range ls.resting[key] {
+		if key == MissingIn(key.Dir) && (!l.runs(now) || lasts(l.Sighting) > 0) {
+			continue
+		}
 		if l.backed, ls.spoiled = (time.Time{}), now; ls.judge(l, now) {
 			owed = append(owed, l)
 		}
