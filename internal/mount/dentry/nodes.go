@@ -42,7 +42,7 @@ const (
 //
 //   - An alias that is neither dead nor loose is listed at its place, and nowhere else.
 //   - A link of a file has one place, and a place one link.
-//   - A directory is open by one alias at most.
+//   - A directory is open by one alias at most, apart from those that were removed before it was restored.
 //   - No look-up is given a dead alias.
 //   - No record outlasts the kernel's nodes.
 type Nodes struct {
@@ -301,10 +301,12 @@ func (n *Nodes) WasRenamed(dir Alias) bool {
 }
 
 // Open counts an open of a directory, unless that is open by another alias. The kernel keeps the locks of each alias apart.
+// One that the kernel has seen removed does not count once the directory is back from the trash, with a new serial.
 func (n *Nodes) Open(node uint64) (allowed bool) {
 	allowed = true
 	n.Update(node, func(a *Alias) {
-		if allowed = cmp.Or(n.open[a.Inode], a) == a; allowed {
+		other := cmp.Or(n.open[a.Inode], a)
+		if allowed = other == a || other.unlisted && other.Attr.Serial != a.Attr.Serial; allowed {
 			n.open[a.Inode], a.Opens = a, a.Opens+1
 		}
 	})
@@ -321,7 +323,7 @@ func (n *Nodes) IsOpen(dir paddock.Inode) bool {
 // Close undoes Open.
 func (n *Nodes) Close(node uint64) {
 	n.Update(node, func(a *Alias) {
-		if a.Opens--; a.Opens == 0 {
+		if a.Opens--; a.Opens == 0 && n.open[a.Inode] == a {
 			delete(n.open, a.Inode)
 		}
 	})
