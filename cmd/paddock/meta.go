@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/meta"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
 // The first few block servers are witnesses to the metadata servers' disks. So are those that spreadWitnesses chooses.
@@ -44,7 +45,7 @@ func newMetaCommand() *cobra.Command {
 					Partitions: s.config.Partitions, Replicas: s.config.Replicas, ReplicasGrow: s.config.ReplicasGrow, Copies: s.config.Copies, Lease: s.config.Lease.Duration,
 					Network: network, FS: vfs.Default, Dir: filepath.Join(s.data, "store"), MemoryBytes: int64(memory), Seed: rand.Uint64(),
 					Log: s.log, Metrics: s.metrics, Prepare: s.prepare, Grace: grace, RootUID: s.config.RootUID, RootGID: s.config.RootGID,
-					HighWater: store.HighWater(s.config.HighWater(self.Name)), NoteHighWater: s.noteHighWater,
+					HighWater: store.HighWater(s.config.HighWater(self.Name)), NoteHighWater: s.noteHighWater, LastWrite: disk.File{FS: vfs.Default, Path: s.config.LastWritePath(self.Name)},
 					Peers:       slices.DeleteFunc(peers.read(), func(addr string) bool { return addr == self.Addr }),
 					TooFewHosts: len(byDomain(s.config.Block)) < s.config.Copies, DomainOf: metaDomainIn(s.config),
 				}

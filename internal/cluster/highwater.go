@@ -18,6 +18,9 @@ type HighWater struct {
 // HighWaterPath is outside the server's data, because the note must outlast that disk's being put back, or failing to mount.
 func (c *Config) HighWaterPath(name string) string { return c.path("joined", name) }
 
+// LastWritePath is where the named server keeps a copy of the last write to its log, in a directory of its own.
+func (c *Config) LastWritePath(name string) string { return c.path("joined", name+".writes", "last") }
+
 // HighWater returns the named server's note. One that has no numbers, or cannot be read, still shows that the server has run.
 func (c *Config) HighWater(name string) HighWater {
 	text, err := os.ReadFile(c.HighWaterPath(name))

@@ -57,7 +57,7 @@ type slowness struct{ atomic.Int64 }
 func (s *slowness) String() string { return time.Duration(s.Load()).String() }
 
 func (s *slowness) MaybeError(op errorfs.Op) error {
-	if each := s.Load(); each > 0 && strings.Contains(op.Path, "witness") && op.Kind == errorfs.OpFileSync {
+	if each := s.Load(); each > 0 && strings.Contains(op.Path, "witness") && isSync(op) {
 		time.Sleep(2 * time.Duration(each)) // once more for the directory
 	}
 	return nil
@@ -82,6 +82,8 @@ type server struct {
 	// highWater is the note that outlasts the disk. It is kept only if the cluster keepsNotes.
 	highWater atomic.Pointer[HighWater]
 	noteFails atomic.Bool
+	// notes has the copy of its last write.
+	notes *vfs.MemFS
 }
 
 type life struct {
@@ -144,7 +146,7 @@ func (c *cluster) must(err error) {
 }
 
 func (c *cluster) newServer() *server {
-	s := &server{name: fmt.Sprint("meta", len(c.servers)+1), fs: vfs.NewCrashableMem()}
+	s := &server{name: fmt.Sprint("meta", len(c.servers)+1), fs: vfs.NewCrashableMem(), notes: vfs.NewCrashableMem()}
 	c.servers = append(c.servers, s)
 	return s
 }
@@ -156,7 +158,7 @@ func (s *server) MaybeError(op errorfs.Op) error {
 	if s.stateIsFull.Load() && strings.HasSuffix(op.Path, ".sst") && strings.Contains(op.Path, "state") && op.Kind == errorfs.OpFileWrite {
 		return syscall.ENOSPC
 	}
-	if s.ledgerFails.Load() && strings.Contains(op.Path, "witness") && op.Kind == errorfs.OpFileSync {
+	if s.ledgerFails.Load() && strings.Contains(op.Path, "witness") && isSync(op) {
 		return syscall.EIO
 	}
 	for s.ledgerStalls.Load() && strings.Contains(op.Path, "witness") {
@@ -235,6 +237,15 @@ func (c *cluster) tryStart(s *server) (err error) {
 			}
 			return nil
 		}
+		config.LastWrite = disk.File{Path: "last", FS: errorfs.Wrap(s.notes, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData {
+				time.Sleep(time.Duration(c.noteTime.Load()))
+			}
+			if s.noteFails.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				return syscall.EIO
+			}
+			return nil
+		}))}
 	}
 	if os.Getenv("PADDOCK_LOG") != "" {
 		config.Log = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("server", s.name)
@@ -293,8 +304,13 @@ func (c *cluster) crash(servers ...*server) {
 	}
 	for _, s := range servers {
 		s.fs = s.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: c.random.IntN(2) * 50, RNG: c.random})
+		s.notes = s.notes.CrashClone(vfs.CrashCloneCfg{})
 		c.stop(s)
 	}
+}
+
+func isSync(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 }
 
 func (s *server) copyDisk() *vfs.MemFS {

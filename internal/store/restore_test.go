@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -87,26 +88,77 @@ func TestDisksThatAllWentBackWaitForTheRightOnes(t *testing.T) {
 	})
 }
 
-func TestDisksThatAllWentBackByOneChangeServeNothing(t *testing.T) {
+// putAllBackBy makes changes, and restarts every server on a copy of its disk from before them.
+func (c *cluster) putAllBackBy(beforehand func(), values ...string) {
+	c.keepsNotes, c.config.BlockServers = true, nil
+	c.boot()
+	c.put(key(0, "k"), "old")
+	time.Sleep(6 * time.Second)
+	c.put(key(0, "k"), "old")
+	time.Sleep(100 * time.Millisecond)
+	var copies []*vfs.MemFS
+	for _, s := range c.servers {
+		copies = append(copies, s.copyDisk())
+	}
+	beforehand()
+	c.noteTime.Store(int64(50 * time.Millisecond))
+	for _, value := range values {
+		c.put(key(0, "k"), value)
+	}
+	c.noteTime.Store(0)
+	c.crash(c.servers...)
+	for i, s := range c.servers {
+		s.fs = copies[i]
+	}
+	c.start(c.servers...)
+}
+
+// This is also what a power cut leaves, if it lets every note through and no log.
+func TestDisksThatAllWentBackByOneChangeGetItFromTheirNotes(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
-		c.keepsNotes, c.config.BlockServers = true, nil
-		c.boot()
-		c.put(key(0, "k"), "old")
-		time.Sleep(6 * time.Second)
-		var copies []*vfs.MemFS
-		for _, s := range c.servers {
-			copies = append(copies, s.copyDisk())
-		}
-		c.noteTime.Store(int64(50 * time.Millisecond))
-		c.put(key(0, "k"), "new")
-		c.noteTime.Store(0)
-		c.crash(c.servers...)
-		for i, s := range c.servers {
-			s.fs = copies[i]
-		}
-		c.start(c.servers...)
+		c.putAllBackBy(func() {}, "new")
+		c.expect(key(0, "k"), "new")
+		c.awaitHealth()
+	})
+}
+
+func TestDisksThatAllWentBackByTwoChangesServeNothing(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.putAllBackBy(func() {}, "new", "newer")
 		c.expectSilence()
+	})
+}
+
+func TestDisksThatAllWentBackByOneChangeServeNothingIfItCouldNotBeCopied(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.putAllBackBy(func() {
+			for _, s := range c.servers {
+				dir, err := s.notes.OpenDir("")
+				c.must(errors.Join(err, s.notes.Remove("last"), dir.Sync()))
+			}
+		}, "new")
+		c.expectSilence()
+	})
+}
+
+func TestACommitWaitsForTheLogAndTheNoteAtOnce(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		const each = 10 * time.Millisecond
+		c.keepsNotes = true
+		c.boot()
+		c.slowSyncs(each)
+		c.noteTime.Store(int64(each))
+		began := time.Now()
+		for i := range 20 {
+			c.put(key(0, "k"), fmt.Sprint(i))
+		}
+		if took := time.Since(began); took > 20*each*3/2 {
+			t.Errorf("20 changes took %v of virtual time", took)
+		}
 	})
 }
 

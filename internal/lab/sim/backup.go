@@ -43,7 +43,7 @@ func (m *MetaServer) copySlowly() slowCopy {
 		putBack: func(random *rand.Rand) {
 			mixed := vfs.NewCrashableMem()
 			mixFiles(random, moments, mixed, "store")
-			m.replaceDisk(copyOf(mixed))
+			m.replaceDisk(copyOf(mixed), vfs.NewCrashableMem())
 		},
 	}
 }

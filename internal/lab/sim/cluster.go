@@ -68,6 +68,8 @@ type Shape struct {
 	// ChunkBytes, if not zero, cuts snapshots small, so that they take many calls as real ones do.
 	ChunkBytes int
 	NoCache    bool
+	// NotesStay keeps a metadata server's notes when its disk is emptied or put back. Otherwise they go with it.
+	NotesStay bool
 	// Hold keeps a fenced mount out until it is told to rejoin. Otherwise it resumes, which gives its old calls the best chance.
 	Hold     bool
 	LogLevel slog.Level

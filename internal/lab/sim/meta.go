@@ -22,18 +22,18 @@ import (
 	storedisk "github.com/paddockfs/paddock/internal/store/disk"
 )
 
-// A MetaServer is a metadata server and its disk.
+// A MetaServer is a metadata server, its disk, and another for its notes.
 type MetaServer struct {
 	*Node
-	disk    *vfs.MemFS
-	drive   *drive
-	fillers atomic.Int32
-	tight   atomic.Bool
-	store   atomic.Pointer[store.Store]
+	disk, notes *vfs.MemFS
+	drive       *drive
+	fillers     atomic.Int32
+	tight       atomic.Bool
+	store       atomic.Pointer[store.Store]
 }
 
 func (c *Cluster) newMetaServer(name string) *MetaServer {
-	m := &MetaServer{disk: vfs.NewCrashableMem()}
+	m := &MetaServer{disk: vfs.NewCrashableMem(), notes: vfs.NewCrashableMem()}
 	m.Node = &Node{Name: name, cluster: c, role: paddock.RoleServer, program: m}
 	return m
 }
@@ -51,15 +51,14 @@ func (m *MetaServer) prepare(l *life) func() error {
 	for _, name := range Names(c.Metas[:c.Shape.Meta]) {
 		config.Founders = append(config.Founders, store.Member{Name: name, Addr: name})
 	}
+	m.keepNotes(&config)
 	return func() error { return meta.Run(l.ctx, config) }
 }
 
 func (m *MetaServer) detach(spare *rand.Rand) {
-	if spare == nil {
-		m.disk = copyOf(m.disk)
-	} else {
-		m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * spare.IntN(2), RNG: spare})
-	}
+	// The notes go first. One that was copied later could be ahead of the disk by more than any crash leaves it.
+	m.notes = afterCrash(m.notes, spare)
+	m.disk = afterCrash(m.disk, spare)
 }
 
 func copyOf(disk *vfs.MemFS) *vfs.MemFS {
@@ -70,17 +69,19 @@ func copyOf(disk *vfs.MemFS) *vfs.MemFS {
 func (m *MetaServer) BackUp() (restore func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	backup := copyOf(m.disk)
-	return func() { m.replaceDisk(backup) }
+	notes, backup := copyOf(m.notes), copyOf(m.disk)
+	return func() { m.replaceDisk(backup, notes) }
 }
 
 // Wipe empties the disk of a server that is down.
-func (m *MetaServer) Wipe() { m.replaceDisk(vfs.NewCrashableMem()) }
+func (m *MetaServer) Wipe() { m.replaceDisk(vfs.NewCrashableMem(), vfs.NewCrashableMem()) }
 
-func (m *MetaServer) replaceDisk(disk *vfs.MemFS) {
+func (m *MetaServer) replaceDisk(disk, notes *vfs.MemFS) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.disk = disk
+	if m.disk = disk; !m.cluster.Shape.NotesStay {
+		m.notes = notes
+	}
 }
 
 // Damage flips a bit in the middle of the longest file with that suffix, on a server that is down.

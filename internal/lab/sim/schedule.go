@@ -76,7 +76,7 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 	random := rand.New(rand.NewPCG(seed, 0))
 	shape := drawShape(random)
 	shape.Seed, shape.NoCache, shape.LogLevel = seed, seed%7 == 0, level
-	shape.Mapped = float64(seed%3) / 4
+	shape.Mapped, shape.NotesStay = float64(seed%3)/4, seed%5 < 2
 	var show *show
 	switch mix {
 	case Features:

@@ -79,7 +79,7 @@ func (b Backup) RemoveFile(name string) error {
 
 // Write durably makes a file of the records that next gives, up to the first empty one.
 func (b Backup) Write(name string, next func() ([]byte, error)) error {
-	if err := makeDir(b.FS, b.path("")); err != nil {
+	if err := MakeDir(b.FS, b.path("")); err != nil {
 		return err
 	}
 	return File{b.FS, b.path(name)}.replace(func(file io.Writer) error {

@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,11 +53,15 @@ type Disk struct {
 	// Patient makes a write that finds no room wait for some, where it would have failed.
 	Patient atomic.Bool
 
-	config  Config
-	fs      vfs.FS
-	reads   wait.UnderWay
-	healthy context.Context
-	fail    context.CancelCauseFunc
+	config Config
+	fs     vfs.FS
+	reads  wait.UnderWay
+	// changes counts the finished writes that an entry of a log may rest on: all to Log, and the flushes and stagings of State.
+	changes atomic.Uint64
+	// syncedAt is when a sync of Log last ended.
+	syncedAt atomic.Pointer[time.Time]
+	healthy  context.Context
+	fail     context.CancelCauseFunc
 
 	// users counts the owner and all who hold the disk open. It never rises from zero.
 	users   atomic.Int64
@@ -89,7 +94,8 @@ type readable interface {
 func Open(config Config) (*Disk, error) {
 	d := &Disk{config: config, unused: make(chan struct{})}
 	d.healthy, d.fail = context.WithCancelCause(context.Background())
-	d.fs = breaker{paver{readWatcher{config.FS, &d.reads}}, d}
+	d.fs = breaker{paver{readWatcher{config.FS, &d.reads}, &d.syncedAt}, d}
+	d.syncedAt.Store(new(time.Time))
 	d.users.Store(1)
 	if err := config.FS.RemoveAll(d.path(stagingDir)); err != nil {
 		return nil, err
@@ -193,6 +199,22 @@ func (db *Database) Commit(batch *pebble.Batch, options *pebble.WriteOptions) er
 	return db.write(func() error { return batch.Commit(options) })
 }
 
+// SyncBeside commits a batch to Log, syncs it and closes it. While the disk is at work it calls meanwhile, which is told how many changes
+// came before this one. If that is one more than it was told for the last batch, nothing else that an entry may rest on was written in between.
+func (d *Disk) SyncBeside(batch *pebble.Batch, meanwhile func(changes uint64)) error {
+	defer batch.Close()
+	return d.Log.write(func() error {
+		if err := d.Log.db.ApplyNoSyncWait(batch, pebble.Sync); err != nil {
+			return err
+		}
+		meanwhile(d.changes.Load())
+		return batch.SyncWait()
+	})
+}
+
+// SyncedAt returns when a sync of Log last ended.
+func (d *Disk) SyncedAt() time.Time { return *d.syncedAt.Load() }
+
 // Set writes one key.
 func (db *Database) Set(key, value []byte, options *pebble.WriteOptions) error {
 	return db.write(func() error { return db.db.Set(key, value, options) })
@@ -200,6 +222,7 @@ func (db *Database) Set(key, value []byte, options *pebble.WriteOptions) error {
 
 // Flush returns once all that has been committed is durable.
 func (db *Database) Flush() error {
+	defer db.disk.changes.Add(1)
 	var flushed <-chan struct{}
 	if err := db.write(func() (err error) { flushed, err = db.db.AsyncFlush(); return err }); err != nil {
 		return err
@@ -214,6 +237,9 @@ func (db *Database) Flush() error {
 func (db *Database) write(do func() error) error {
 	db.writers <- struct{}{}
 	defer func() { <-db.writers }()
+	if db.dir == logDir {
+		defer db.disk.changes.Add(1)
+	}
 	if db.disk.Err() == nil {
 		if err := do(); err != nil {
 			db.disk.Fail(err)

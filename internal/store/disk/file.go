@@ -62,13 +62,13 @@ func (f File) replace(write func(io.Writer) error) error {
 	return syncDir(f.FS, f.FS.PathDir(f.Path))
 }
 
-// makeDir makes dir and its parents, durably.
-func makeDir(files vfs.FS, dir string) error {
+// MakeDir makes dir and its parents, durably.
+func MakeDir(files vfs.FS, dir string) error {
 	parent := files.PathDir(dir)
 	if _, err := files.Stat(dir); err == nil || parent == dir {
 		return nil
 	}
-	if err := makeDir(files, parent); err != nil {
+	if err := MakeDir(files, parent); err != nil {
 		return err
 	}
 	if err := files.MkdirAll(dir, 0o700); err != nil {

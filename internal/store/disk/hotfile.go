@@ -64,7 +64,7 @@ func (h *HotFile) Save(contents []byte) error {
 	slot := h.slots[h.generation%slotCount]
 	_, err := slot.WriteAt(encodeSlot(h.base, h.generation+1, contents), 0)
 	if err == nil {
-		err = slot.Sync()
+		err = slot.SyncData()
 	}
 	if err != nil {
 		slot.WriteAt(make([]byte, slotHeaderBytes), 0) // or a restart would believe the page cache

@@ -62,7 +62,7 @@ func TestAHotFileIsSavedWithOneWriteAndOneSync(t *testing.T) {
 func TestAHotFileForgetsASaveWhoseSyncFailed(t *testing.T) {
 	memory, failing := vfs.NewMem(), false
 	f := hot(errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if failing && op.Kind == errorfs.OpFileSync {
+		if failing && op.Kind == errorfs.OpFileSyncData {
 			return errorfs.ErrInjected
 		}
 		return nil

@@ -2,6 +2,8 @@ package disk
 
 import (
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -12,7 +14,11 @@ import (
 // must also write its own records. That takes twice the time of an overwrite, and several times
 // the CPU, whether or not the space was preallocated. Pebble avoids it only once it has full-length
 // journals to use again, a hundred megabytes after each start. It takes zeros for the end of a journal.
-type paver struct{ vfs.FS }
+type paver struct {
+	vfs.FS
+	// syncedAt is told of each sync of a journal.
+	syncedAt *atomic.Pointer[time.Time]
+}
 
 // A stretch is a quarter of the journal so far, up to maxStretchBytes, which delay one sync by little.
 const maxStretchBytes = 256 << 10
@@ -22,7 +28,7 @@ func (p paver) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	if err != nil || !strings.HasSuffix(name, ".log") {
 		return file, err
 	}
-	return &pavedFile{File: file}, nil
+	return &pavedFile{File: file, syncedAt: p.syncedAt}, nil
 }
 
 func (p paver) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -34,12 +40,18 @@ func (p paver) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (
 	if err != nil {
 		return nil, err
 	}
-	return &pavedFile{File: file, length: info.Size()}, nil
+	return &pavedFile{File: file, syncedAt: p.syncedAt, length: info.Size()}, nil
 }
 
 type pavedFile struct {
 	vfs.File
 	written, length int64
+	syncedAt        *atomic.Pointer[time.Time]
+}
+
+func (f *pavedFile) SyncData() error {
+	defer func() { f.syncedAt.Store(new(time.Now())) }()
+	return f.File.SyncData()
 }
 
 func (f *pavedFile) Write(p []byte) (int, error) {

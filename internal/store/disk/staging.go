@@ -97,6 +97,7 @@ func (s *Staging) Commit() error {
 	if err := s.endTable(s.end); err != nil {
 		return err
 	}
+	defer s.disk.changes.Add(1)
 	return s.disk.State.write(func() error { return s.disk.State.db.Ingest(context.Background(), s.paths) })
 }
 

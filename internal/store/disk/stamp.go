@@ -37,7 +37,7 @@ func Claim(config Config, ours Stamp) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := makeDir(files, dir); err != nil {
+	if err := MakeDir(files, dir); err != nil {
 		return nil, err
 	}
 	lock, err := files.Lock(files.PathJoin(dir, lockFile))

@@ -73,5 +73,6 @@ func (n *node) noteStart(mark uint64) error {
 	if err := n.noteHighWater(); err != nil || n.NoteHighWater == nil {
 		return err
 	}
+	n.isStartNoted.Store(true)
 	return n.disk.Log.Set(notedKey, disk.Encode(disk.Numbers{mark}), pebble.NoSync) // the first write of the start syncs it
 }

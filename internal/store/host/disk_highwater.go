@@ -1,7 +1,6 @@
 package host
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
@@ -16,13 +15,17 @@ import (
 // noteRetryPause is how soon a note is written again after a failure.
 const noteRetryPause = 100 * time.Millisecond
 
-// notekeeping is what the log's writer shares with the note's.
+// notekeeping is what the log's writer shares with the rest of the node.
 type notekeeping struct {
-	// unnoted is rung when the mark has risen, and noted when the note has followed it to notedMark.
-	unnoted, noted wait.Bell
-	notedMark      atomic.Uint64
-	// awaitsOnlyNote means that the log has synced the present write. The note's time is counted apart.
+	// unnoted is rung when the note's own mark should catch up with the copied writes.
+	unnoted wait.Bell
+	// bootID is set before the node's first mark, and isStartNoted once the note has that.
+	bootID       uint64
+	isStartNoted atomic.Bool
+	// awaitsOnlyNote means that the log has synced the present write, and the note follows. The note's time is counted apart.
 	awaitsOnlyNote atomic.Bool
+	// copyingSince is when the present write began, while it is being copied.
+	copyingSince atomic.Pointer[time.Time]
 }
 
 // outdates reports whether the note shows that the server has run on a later disk than this one.
@@ -47,8 +50,8 @@ func (n *node) fillNote(w *HighWater) {
 
 // changeNote keeps a change that it could not write, and the next call writes that too.
 func (h *Host) changeNote(change func(*HighWater)) error {
-	h.noting.Lock()
-	defer h.noting.Unlock()
+	h.noting <- struct{}{}
+	defer func() { <-h.noting }()
 	now := *h.highWater.Load()
 	change(&now)
 	hasFailed := h.notingSince.Load() != nil
@@ -71,27 +74,17 @@ func (h *Host) hasNotedLongerThan(limit time.Duration) bool {
 	return began != nil && time.Since(*began) > limit
 }
 
-func (h *Host) isNoteHung() bool { return h.hasNotedLongerThan(hangTime) }
+// isNoteHung does not blame the note for a write that the log has not synced either.
+func (h *Host) isNoteHung() bool {
+	n := h.node.Load()
+	began := n.copyingSince.Load()
+	return h.hasNotedLongerThan(hangTime) || began != nil && time.Since(*began) > hangTime && !n.disk.SyncedAt().Before(*began)
+}
 
-// keepHighWater has the note follow the log.
+// keepHighWater keeps the note's own mark about a second behind the log at most, in case the copied writes are lost.
 func (n *node) keepHighWater() {
 	defer n.noteHighWater()
 	for n.unnoted.Await(n.ctx) {
-		if mark := n.mark.Load(); n.noteHighWater() == nil {
-			n.notedMark.Store(mark)
-			n.noted.Ring()
-		}
+		n.noteHighWater()
 	}
-}
-
-// awaitNote comes between the sync of a write and its acknowledgement, and is false if the node stops first. The note
-// cannot be synced beside the log, since a power cut could then leave it ahead, and the right disk would seem old.
-func (n *node) awaitNote(ctx context.Context) bool {
-	n.unnoted.Ring()
-	for mark := n.mark.Load(); n.NoteHighWater != nil && n.notedMark.Load() < mark; {
-		if !n.noted.Await(ctx) {
-			return false
-		}
-	}
-	return true
 }

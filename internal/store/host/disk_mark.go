@@ -49,6 +49,7 @@ func (n *node) keepMark() error {
 		select {
 		case <-n.written:
 			raised = true
+			n.unnoted.Ring()
 		case <-remind:
 		case <-n.ctx.Done():
 			return nil
@@ -111,6 +112,9 @@ func (n *node) takeOath() error {
 	if err != nil {
 		return err
 	}
+	if found.mark, err = n.finishLastWrite(found); err != nil {
+		return err
+	}
 	if n.excusedBefore, err = n.loadExcused(); err != nil {
 		return err
 	}
@@ -160,6 +164,7 @@ func (n *node) boot(ctx context.Context, found past, batch *pebble.Batch) error 
 	if err := n.disk.Log.Commit(batch, pebble.Sync); err != nil {
 		return err
 	}
+	n.bootID = lineage[len(lineage)-1].ID
 	n.mark.Store(mark)
 	// This fails only if the operator has vouched, or the node has stopped.
 	n.consult(ctx, func(ctx context.Context) error { return n.panel.Record(ctx, mark) })

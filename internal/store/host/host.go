@@ -10,12 +10,12 @@
 // Whatever the groups have to say to a peer in one turn of the loop leaves in one envelope.
 // Package raftlog stores each log, and package roster says where replicas belong.
 //
-//	a write       raft_term.go, raft_group.go, raft_writer.go, raft_apply.go
+//	a write       raft_term.go, raft_group.go, raft_writer.go, raft_apply.go, raft_stages.go
 //	a read        raft_confirm.go
 //	an election   peers.go, raft_election.go
 //	a wrong row   compare.go, compare_hash.go
 //	a move        steer.go, balance.go, snapshot.go, slot.go
-//	an old disk   disk_mark.go, disk_empty.go, disk_highwater.go, disk_gap.go, disk_attest.go, disk_wary.go, disk_lastcopy.go
+//	an old disk   disk_mark.go, disk_empty.go, disk_highwater.go, disk_lastwrite.go, disk_gap.go, disk_attest.go, disk_wary.go, disk_lastcopy.go
 //	a backup      backup_cut.go, backup_backups.go, copies.go, parked.go, backup_revert.go
 //	a command     survey.go, orders.go, format.go, backup_restore.go, backup_salvage.go
 package host
@@ -69,6 +69,8 @@ type Config struct {
 	Peers            []string
 	HighWater        HighWater
 	NoteHighWater    func(HighWater) error
+	// So is LastWrite.
+	LastWrite disk.File
 
 	Disk   disk.Config
 	Pool   *wire.Pool
@@ -117,9 +119,13 @@ type Host struct {
 	// pending is an order that no node has answered yet.
 	pending   atomic.Pointer[order]
 	highWater atomic.Pointer[HighWater]
-	noting    sync.Mutex
+	// noting admits one writer of the note.
+	noting chan struct{}
 	// notingSince is when the write of the note began, if one is under way or has failed.
 	notingSince atomic.Pointer[time.Time]
+	// writeCopy is kept at LastWrite, and held foundWrite as the process began.
+	writeCopy  disk.HotFile
+	foundWrite lastWrite
 }
 
 // errBehind ends a node that has been shown to lack entries which it acknowledged.
@@ -130,6 +136,7 @@ var errBehind = errors.New("this disk has lost entries that it once confirmed")
 func Open(ctx context.Context, config Config) (*Host, error) {
 	founding := config.Founding.Describe()
 	h := &Host{Config: config, fingerprint: xxhash.Sum64String(founding), metrics: newMetrics(config.Metrics), hashPace: newHashPace()}
+	h.noting = make(chan struct{}, 1)
 	h.panel = witness.NewPanel(config.Pool, config.Name, config.BlockServers)
 	h.panel.AlsoSeat(config.SpreadBlockServers)
 	err := h.givenRoom(ctx, func() (err error) {
@@ -142,8 +149,11 @@ func Open(ctx context.Context, config Config) (*Host, error) {
 	files := config.Disk.FS
 	h.panel.Foreign = h.complainOfFounding
 	h.ledger.File = disk.File{FS: files, Path: files.PathJoin(config.Disk.Dir, ledgerFile)}
-	h.highWater.Store(&config.HighWater)
-	h.panel.Own, err = witness.Serve(config.Server, ledger{&h.ledger, h})
+	err = h.openLastWrite()
+	h.highWater.Store(&h.HighWater)
+	if err == nil {
+		h.panel.Own, err = witness.Serve(config.Server, ledger{&h.ledger, h})
+	}
 	if err == nil {
 		h.foundStopped, err = takeNoteOfStop(h.Disk)
 	}
@@ -232,6 +242,7 @@ func (h *Host) giveUpDisk(ctx context.Context, damage error) error {
 func (h *Host) Run(ctx context.Context) error {
 	defer h.lock.Close()
 	defer h.ledger.Close()
+	defer h.writeCopy.Close()
 	for {
 		n := h.node.Load()
 		err := n.run(ctx)

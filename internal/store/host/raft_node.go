@@ -135,7 +135,7 @@ func newNode(h *Host, d *disk.Disk, behind bool, o *order) (*node, error) {
 		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), written: wait.NewBell(), sending: make(chan struct{}, 2),
 		balance: newBalance(partitions), slots: make([]slot, partitions), replace: wait.NewBell(), wantsRoom: wait.NewBell(), marked: make(chan struct{}),
 	}
-	n.unnoted, n.noted, n.reseat, n.raises = wait.NewBell(), wait.NewBell(), wait.NewBell(), make(chan chan uint64)
+	n.unnoted, n.reseat, n.raises = wait.NewBell(), wait.NewBell(), make(chan chan uint64)
 	n.attestRounds, n.attested = make(chan attestRound, 1), make([]holding, partitions)
 	// Replica IDs come from here, so it must differ between starts with the same seed.
 	n.random = rand.New(rand.NewPCG(h.Seed^xxhash.Sum64String(h.Name), uint64(time.Now().UnixNano())))

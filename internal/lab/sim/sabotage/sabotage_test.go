@@ -50,8 +50,9 @@ var safeguards = []struct {
 	{
 		"the metadata server's sync",
 		// The mark stands still too. Otherwise the witnesses would notice the loss, and the cluster would wait and answer nothing wrong.
-		patch{"store/host/raft_writer.go", "if n.disk.Log.Commit(batch, pebble.Sync) != nil", "if n.disk.Log.Commit(batch, pebble.NoSync) != nil"},
-		"if mark = 0; n.disk.Log.Commit(batch, pebble.NoSync) != nil",
+		patch{"store/host/raft_writer.go", "err := n.disk.SyncBeside(batch, func(changes uint64) {",
+			"err := func(func(uint64)) error { return n.disk.Log.Commit(batch, pebble.NoSync) }(func(changes uint64) {"},
+		"mark, isNoted = 0, true; err := func(func(uint64)) error { return n.disk.Log.Commit(batch, pebble.NoSync) }(func(changes uint64) {",
 		"TestPowerLossEverywhereLosesNothingConfirmed", "linearizable: |whole: ",
 	},
 	{
