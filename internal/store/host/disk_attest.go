@@ -34,10 +34,15 @@ import (
 // not help, as nobody else has what the disk lacks.
 
 const (
-	// Servers go on attesting for attestFor after a leader was last short of followers.
-	attestFor = second
-	// followerPatience is how long a leader's synced entry waits for the last follower before the leader asks for attestations.
+	// Servers go on attesting for attestFor after a leader was last short of followers. One that was only late
+	// begins with brieflyFor, and each relapse doubles that. Attesting costs syncs and calls, which make a busy follower later still.
+	attestFor       = second
+	brieflyFor tick = 2
+	// followerPatience is how long an entry that a majority has waits for one more before the leader asks for attestations.
 	followerPatience = 20 * time.Millisecond
+	// It grows to latePerUsual times what a majority usually takes, up to maxFollowerPatience.
+	latePerUsual        = 4
+	maxFollowerPatience = 200 * time.Millisecond
 	// attestPatience is how long witnesses may take before status names them, and an operator may vouch.
 	attestPatience = time.Second
 )
@@ -46,6 +51,10 @@ const (
 type attestation struct {
 	// This server's own leaders want attestations until askUntil, and any leader does until attestUntil.
 	askUntil, attestUntil tick
+	// askedFor is the length of the last spell that a late follower began.
+	askedFor tick
+	// usualToMajority is a moving mean of the time in which a majority has an entry.
+	usualToMajority time.Duration
 	// askedAt is when they last began to.
 	askedAt time.Time
 	// attesting means that a round is under way. The votes in heldVotes wait for the next.
@@ -99,28 +108,58 @@ func (g *group) acknowledge() {
 		g.committingAttested = time.Time{}
 	}
 	if safe != g.ownAck && !g.timingFollowers {
-		g.timeFollowers(g.ownAck)
+		// Until a majority has the entry, no witness can help it.
+		if held := g.heldByMajority(); held > safe.Index {
+			g.timeFollowers(raftlog.Position{Index: held, Term: safe.Term})
+		}
 	}
+}
+
+// heldByMajority returns the last entry that this leader has synced, and with it a majority.
+func (g *group) heldByMajority() uint64 {
+	matches := append(make([]uint64, 0, 8), g.ownAck.Index)
+	g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
+		if id != g.id && !member.IsLearner {
+			matches = append(matches, min(member.Match, g.ownAck.Index))
+		}
+	})
+	slices.Sort(matches)
+	return matches[(len(matches)-1)/2]
 }
 
 // timeFollowers asks for attestations unless the entry is soon committed. A tick would notice later, while callers wait.
 func (g *group) timeFollowers(entry raftlog.Position) {
-	g.timingFollowers = true
-	time.AfterFunc(followerPatience, func() {
-		g.node.post(func() {
+	n := g.node
+	if g.timingFollowers = true; g.term != nil {
+		n.usualToMajority += (min(g.term.oldestWait(), maxFollowerPatience) - n.usualToMajority) / 16
+	}
+	// Where a majority is slow, as under overload, the rest are as much later without being at fault.
+	time.AfterFunc(min(max(followerPatience, latePerUsual*n.usualToMajority), maxFollowerPatience), func() {
+		n.post(func() {
 			g.timingFollowers = false
 			if g.leading && !g.stopped && entry.IsAfter(g.ownAckGiven) {
-				g.node.askForAttestations()
+				n.noteLateFollower()
 			}
 		})
 	})
 }
 
-func (n *node) askForAttestations() {
+func (n *node) noteLateFollower() {
+	switch {
+	case n.askedFor == 0 || n.now > n.askUntil+2*brieflyFor:
+		n.askedFor = brieflyFor
+	case n.now >= n.askUntil:
+		n.askedFor = min(2*n.askedFor, attestFor)
+	}
+	n.askForAttestations(n.askedFor)
+}
+
+func (n *node) askForAttestations(length tick) {
 	if n.now >= n.askUntil {
 		n.announce, n.askedAt = true, time.Now()
 	}
-	n.askUntil, n.attestUntil = n.now+attestFor, n.now+attestFor
+	n.askUntil = max(n.askUntil, n.now+length)
+	n.attestUntil = max(n.attestUntil, n.askUntil)
 }
 
 // attestedByMajority returns the last entry of this leader's term that a majority has attested, or zero.
@@ -148,16 +187,17 @@ func (g *group) attestedBy(replica uint64) uint64 {
 }
 
 // watchFollowers runs at each of a leader's ticks. It asks for attestations if too few followers keep up to commit without.
+// One that is only late is left to timeFollowers. One that has fallen behind would otherwise hold up an entry after each spell.
 func (g *group) watchFollowers() {
 	keepingUp, voters := 0, g.members().Voters
 	g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
-		if id != g.id && !member.IsLearner && g.node.isAlive(g.partition, id) && member.Match >= g.syncedAtLastTick {
+		if id != g.id && !member.IsLearner && g.node.isAlive(g.partition, id) && member.Match >= g.syncedLately[0] {
 			keepingUp++
 		}
 	})
-	g.syncedAtLastTick = g.log.Last()
+	g.syncedLately[copy(g.syncedLately[:], g.syncedLately[1:])] = g.log.Last()
 	if g.needsAttesting() && 2*keepingUp <= len(voters) {
-		g.node.askForAttestations()
+		g.node.askForAttestations(attestFor)
 	}
 }
 
@@ -239,6 +279,6 @@ func (n *node) hearAttestations(from *peer, e *envelope) {
 		from.attested[h.Partition] = h
 	}
 	if e.Report != nil && e.Report.WantsAttestations {
-		n.attestUntil = max(n.attestUntil, n.now+electionTimeout)
+		n.attestUntil = max(n.attestUntil, n.now+brieflyFor)
 	}
 }

@@ -34,8 +34,9 @@ type group struct {
 	unsynced   int
 	// ownAck is how far a leader has synced its own entries, and ownAckGiven how much of that Raft has been told. See disk_attest.go.
 	ownAck, ownAckGiven raftlog.Position
-	syncedAtLastTick    uint64
-	timingFollowers     bool
+	// syncedLately is how far the leader's log reached at its last few ticks, the oldest first.
+	syncedLately    [maxFollowerPatience / tickInterval]uint64
+	timingFollowers bool
 	// committingAttested is the node's askedAt while attestations are committing entries, and otherwise zero.
 	committingAttested time.Time
 
@@ -216,7 +217,8 @@ func (g *group) noteRole(ready raft.Ready) (voted bool) {
 			g.heardLeader()
 		}
 		if g.leading {
-			g.syncedAtLastTick, g.notBefore = 0, 0
+			clear(g.syncedLately[:])
+			g.notBefore = 0
 			g.watchFollowers() // the first entry need not wait for a tick
 		}
 	}

@@ -188,6 +188,16 @@ func (t *Term) propose(offer func([]byte) error) (count int) {
 	return count
 }
 
+// oldestWait returns how long ago the first entry that is not yet committed was proposed, or zero.
+func (t *Term) oldestWait() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.proposed == 0 {
+		return 0
+	}
+	return time.Since(t.backlog[0].ends[stageProposal])
+}
+
 // commit tells the writers of the next entry.
 func (t *Term) commit() {
 	t.mu.Lock()
