@@ -11,7 +11,6 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store/disk"
 	"github.com/paddockfs/paddock/internal/store/host"
 )
 
@@ -132,7 +131,7 @@ func (l *leader) load(k kv.Key) ([]byte, error) {
 		return nil, err
 	}
 	defer d.Release()
-	value, err := disk.Get(d.State, []byte(k))
+	value, err := d.Lookup([]byte(k))
 	return value, l.readFailure(err)
 }
 

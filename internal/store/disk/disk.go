@@ -67,6 +67,9 @@ type Disk struct {
 	users   atomic.Int64
 	unused  chan struct{}
 	closing atomic.Bool
+
+	// unflushed is the state's. That has no journal, so its memtables start empty.
+	unflushed unflushed
 }
 
 // A Database is one of a disk's two. It hides Pebble's ways of writing, since those report success after a fatal error, or once the breaker has tripped.
@@ -196,6 +199,9 @@ func (d *Disk) Usage() (totalBytes, freeBytes int64) {
 // Commit writes the batch and closes it.
 func (db *Database) Commit(batch *pebble.Batch, options *pebble.WriteOptions) error {
 	defer batch.Close()
+	if db.dir == stateDir {
+		defer db.disk.unflushed.add(batch, int(min(max(db.options.MemTableSize/256, 64), keysPerFilter)))()
+	}
 	return db.write(func() error { return batch.Commit(options) })
 }
 
@@ -217,7 +223,9 @@ func (d *Disk) SyncedAt() time.Time { return *d.syncedAt.Load() }
 
 // Set writes one key.
 func (db *Database) Set(key, value []byte, options *pebble.WriteOptions) error {
-	return db.write(func() error { return db.db.Set(key, value, options) })
+	batch := db.NewBatch()
+	batch.Set(key, value, nil)
+	return db.Commit(batch, options)
 }
 
 // Flush returns once all that has been committed is durable.
