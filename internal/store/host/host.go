@@ -10,7 +10,7 @@
 // Whatever the groups have to say to a peer in one turn of the loop leaves in one envelope.
 // Package raftlog stores each log, and package roster says where replicas belong.
 //
-//	a write       raft_term.go, raft_group.go, raft_writer.go, raft_apply.go, raft_stages.go
+//	a write       raft_term.go, raft_pace.go, raft_group.go, raft_writer.go, raft_apply.go, raft_stages.go
 //	a read        raft_confirm.go
 //	an election   peers.go, raft_election.go
 //	a wrong row   compare.go, compare_hash.go

@@ -160,14 +160,18 @@ func (g *group) learnCommit(answer *message) {
 	}
 }
 
-func (g *group) propose() {
+// propose returns the last entry that it gave to Raft, or nil.
+func (g *group) propose() *Entry {
 	if g.term == nil || !g.term.waiting.Load() {
-		return
+		return nil
 	}
-	if count := g.term.propose(g.raw.Propose); count > 0 {
+	count, last := g.term.propose(g.raw.Propose)
+	if count > 0 {
 		g.stirred = true
 		g.node.metrics.entries.Add(float64(count))
+		g.carryOut()
 	}
+	return last
 }
 
 // carryOut does what Raft has asked for, or hands it to whoever does.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -125,6 +126,7 @@ type node struct {
 	ownEntry []roster.Server
 	heardOf  *roster.Roster
 	attestation
+	pacing
 }
 
 func newNode(h *Host, d *disk.Disk, behind bool, o *order) (*node, error) {
@@ -241,6 +243,8 @@ func (n *node) loop() {
 	}()
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	n.roundTimer = time.AfterFunc(0, n.inbox.Ring)
+	defer n.roundTimer.Stop()
 	var events []func()
 	for n.disk.Err() == nil && !n.restarting {
 		ticked := false
@@ -297,11 +301,10 @@ func (n *node) finishTurn() {
 		if g := n.slots[p].group; g != nil && n.disk.Err() == nil {
 			g.carryOut()
 			g.acknowledge()
-			if free {
-				g.propose()
-				g.carryOut()
-			}
 		}
+	}
+	if free && n.isRoundDue() {
+		n.proposeRound()
 	}
 	n.considerAttesting()
 	n.sendEnvelopes()
@@ -310,5 +313,17 @@ func (n *node) finishTurn() {
 		n.awaitsOnlyNote.Store(false)
 		n.syncs <- n.logWrites
 		n.logWrites, n.syncBeganAt = nil, n.now
+	}
+}
+
+func (n *node) proposeRound() {
+	var last *Entry
+	for p := range n.slots {
+		if g := n.slots[p].group; g != nil && n.disk.Err() == nil {
+			last = cmp.Or(g.propose(), last)
+		}
+	}
+	if last != nil {
+		n.noteRound(last)
 	}
 }

@@ -16,9 +16,6 @@ import (
 const (
 	// An entry takes no more writes once it has reached entryBytes.
 	entryBytes = 512 << 10
-	// While an entry is on its way, the writes that follow gather in the next for at least gatherTime.
-	// A lone write leaves at once, and a busy partition sends few, large entries however fast its disk.
-	gatherTime = 500 * time.Microsecond
 	// maxBacklogBytes is how much may wait to be committed before Throttle holds writers back.
 	maxBacklogBytes = 16 << 20
 )
@@ -56,7 +53,6 @@ type Term struct {
 	backlog      []*Entry
 	backlogBytes int
 	proposed     int
-	proposedAt   time.Time
 	pause        pause
 	ended        bool
 	quorum       quorum
@@ -133,8 +129,8 @@ func (t *Term) write(writes raftlog.Writes) (*Entry, error) {
 		t.backlog = append(t.backlog, &Entry{Seq: t.Committed() + Seq(n) + 1, done: make(chan struct{})})
 		t.waiting.Store(true)
 	}
-	if !t.group.node.syncing.Load() && t.isDue() {
-		t.group.node.inbox.Ring() // otherwise the end of the sync, or of the entry ahead, will wake the loop
+	if n := t.group.node; !n.syncing.Load() && !n.held.Load() {
+		n.inbox.Ring() // otherwise the end of the sync, or of the pause between two rounds, will wake the loop
 	}
 	e := t.backlog[len(t.backlog)-1]
 	e.writes = append(e.writes, writes...)
@@ -169,23 +165,16 @@ func (t *Term) Throttle(ctx context.Context) {
 	}
 }
 
-// isDue reports whether the waiting writes have gathered for long enough. It needs the mutex.
-func (t *Term) isDue() bool { return t.proposed == 0 || time.Since(t.proposedAt) >= gatherTime }
-
-// propose offers the waiting entries in order, if they are due, until one is refused.
-func (t *Term) propose(offer func([]byte) error) (count int) {
+// propose offers the waiting entries in order until one is refused. It returns how many were taken, and the last of them.
+func (t *Term) propose(offer func([]byte) error) (count int, last *Entry) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.isDue() {
-		return 0
-	}
-	t.proposedAt = time.Now()
-	for ; t.proposed < len(t.backlog) && !t.pause.holdsBack(t.backlog[t.proposed]) && offer(t.backlog[t.proposed].writes) == nil; t.proposed++ {
-		t.backlog[t.proposed].ends[stageProposal] = t.proposedAt
-		count++
+	for now := time.Now(); t.proposed < len(t.backlog) && !t.pause.holdsBack(t.backlog[t.proposed]) && offer(t.backlog[t.proposed].writes) == nil; t.proposed++ {
+		count, last = count+1, t.backlog[t.proposed]
+		last.ends[stageProposal] = now
 	}
 	t.waiting.Store(t.proposed < len(t.backlog))
-	return count
+	return count, last
 }
 
 // oldestWait returns how long ago the first entry that is not yet committed was proposed, or zero.
