@@ -9,11 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// serverNice gives a server about nine times the weight of an ordinary process.
+// serverNice gives a server about two and a half times the weight of an ordinary process.
 //
-// A commit wakes a dozen threads in turn, on three servers, and each has only microseconds of work. On a machine whose processors
-// are all busy, each would wait for another program's time slice to end. That was nine tenths of a commit: see journal/decisions/commit-stages.md.
-const serverNice = -10
+// A commit wakes a dozen threads in turn, on three servers, and each has only microseconds of work. On a machine whose processors are
+// all busy, each would wait for another program's time slice to end, which was most of a commit. A greater weight shortens commits
+// further, but processors then stand idle and the mounts beside the servers make fewer files. See journal/decisions/commit-stages.md.
+const serverNice = -4
 
 // raisePriority does nothing if the server may not, or if it was given a priority. The units in deploy/systemd give it one.
 func raisePriority() {

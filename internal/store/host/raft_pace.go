@@ -9,7 +9,7 @@ import (
 // Syncs alone set too quick a pace where the network is slower than the disks. So while a server's last
 // round is on its way, the next waits for a share of the time that one takes. A lone writer never waits.
 const (
-	roundsInFlight = 3
+	roundsInFlight = 2
 	maxRoundGap    = 2 * time.Millisecond
 	// This many rounds may come early in a row, so that a server with little to do holds nothing back.
 	roundsInABurst = 8
