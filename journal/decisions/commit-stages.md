@@ -37,7 +37,7 @@ So the loop and its hand-offs cost a third of a millisecond, and the rest was th
 | **The note syncs beside the log.** On disk at nice 0, ms | 9.19 | 7.89 |
 | The same at nice -10 | 5.22 | 4.29 / 4.29 |
 | **Witnesses are called only when they can help.** Their calls for a file, in the runs in which they woke | 0.45 to 2.14 | 0.11 to 0.41 |
-| **A filter for the memtables.** Point reads of Pebble, as a share of a server's profile | 3.1% | 0.9% |
+| **A filter for the memtables.** Point reads of Pebble, as a share of a server's profile, in two runs that were not alike | 3.1% | 0.9% |
 | **Paced rounds** | No change on loopback. An earlier trial with five voters and round trips of 2 ms had 44% fewer messages and a fifth less CPU. | |
 
 The note's copy makes each sync on a shared disk a third slower, since there are more of them. `model/note.pml` checks its rule, the simulation now keeps notes, and the torture's power cuts make servers take their last write from it.
@@ -64,7 +64,7 @@ A server on a machine of its own has no such neighbours, and gains nothing eithe
 ## The floors
 
 - **On disk.** With three voters a commit needs all three logs. Each is busy over nine tenths of the time, so a write waits for the rest of one round at the leader, for the longer of two such rests at the followers, and for one round: about 2.2 rounds.
-  A round is the longer of two syncs, and a commit takes the slowest of three. So 2.5 mean syncs needs syncs that hardly vary. We measure 4.2.
+  A round is the longer of two syncs, and a commit takes the slowest of three. So 2.5 mean syncs needs syncs that hardly vary. We measure 4.2 at nice -10, and 4.6 at -4.
 - **A small append** takes one sync of its own, for data and journal together, and waits for the one under way: 1.4 ms, or 1.7 syncs. Nothing else is in series, so nothing was changed.
 - **CPU.** A metadata server's profile is flat. A third is system calls, mostly writes to sockets and syncs, and no function of ours has over 2%. A file made 20 calls in these runs, 11 of them `GetAttr`, and 4.4 transactions. Only fewer of those can halve it.
 
