@@ -51,14 +51,18 @@ type cluster struct {
 	witnessSync slowness
 }
 
-// A slowness is the time that each sync of a ledger takes.
-type slowness struct{ atomic.Int64 }
+// A slowness is the time that each sync of a ledger takes. It counts them too.
+type slowness struct {
+	atomic.Int64
+	count atomic.Int64
+}
 
 func (s *slowness) String() string { return time.Duration(s.Load()).String() }
 
 func (s *slowness) MaybeError(op errorfs.Op) error {
-	if each := s.Load(); each > 0 && strings.Contains(op.Path, "witness") && isSync(op) {
-		time.Sleep(2 * time.Duration(each)) // once more for the directory
+	if strings.Contains(op.Path, "witness") && isSync(op) {
+		s.count.Add(1)
+		time.Sleep(2 * time.Duration(s.Load())) // once more for the directory
 	}
 	return nil
 }
@@ -194,11 +198,7 @@ func (f sizedFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory)
 	return f.OpenReadWrite(name, category)
 }
 
-func (c *cluster) slowSyncs(each time.Duration) {
-	for _, s := range c.servers {
-		s.onSync.Store(new(func() error { time.Sleep(each); return nil }))
-	}
-}
+func (c *cluster) slowSyncs(each time.Duration) { slowLogs(each, c.servers...) }
 
 func (c *cluster) start(servers ...*server) {
 	c.t.Helper()
