@@ -10,8 +10,9 @@ import (
 // round is on its way, the next waits for a share of the time that one takes. A lone writer never waits.
 const (
 	roundsInFlight = 2
+	minRoundGap    = 500 * time.Microsecond
 	maxRoundGap    = 2 * time.Millisecond
-	// This many rounds may come early in a row, so that a server with little to do holds nothing back.
+	// This many rounds in a row may follow each other by the least gap, so that a server with little to do holds little back.
 	roundsInABurst = 8
 )
 
@@ -41,8 +42,11 @@ func (n *node) isRoundDue() bool {
 		n.usualRound += (min(max(n.timed.ends[stageAttestation].Sub(n.timed.ends[stageProposal]), 0), roundsInFlight*maxRoundGap) - n.usualRound) / 8
 		n.timed = nil
 	}
-	left := time.Until(n.nextRoundAt)
-	if left <= 0 || n.lastRound.isSettled() {
+	var left time.Duration
+	if last := n.lastRound; last != nil && !last.isSettled() {
+		left = max(time.Until(n.nextRoundAt), minRoundGap-time.Since(last.ends[stageProposal]))
+	}
+	if left <= 0 {
 		if n.held.Swap(false) {
 			n.roundTimer.Stop()
 		}
