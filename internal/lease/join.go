@@ -81,20 +81,6 @@ func (t *term) crowdsList(holder, name string) bool {
 	return bytes >= maxListBytesPerHolder
 }
 
-func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, quoted api.FenceNumber) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
-	select {
-	case t.joining <- struct{}{}:
-		defer func() { <-t.joining }()
-	case <-ctx.Done():
-		return 0, nil, ctx.Err()
-	}
-	err = t.DB.Update(ctx, paddock.Control, func(tx kv.Tx) (err error) {
-		epoch, displaced, err = admit(tx, record, quoted)
-		return err
-	})
-	return epoch, displaced, err
-}
-
 // keepsName reports whether the latest epoch of a name bars the mount with that nonce from rejoining under it.
 func keepsName(latest *schema.Epoch, nonce uint64) bool {
 	return latest.Nonce != nonce && latest.Reason != reasonLeft

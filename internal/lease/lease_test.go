@@ -38,13 +38,23 @@ type farm struct {
 	depose func()
 	// storeDown fails every transaction. arenasStuck holds up fences between revoking and recording.
 	storeDown, arenasStuck atomic.Bool
+	// updates counts the calls of Update, each of which takes a millisecond while slow is set.
+	updates atomic.Int64
+	slow    atomic.Bool
 }
 
 func (f *farm) View(ctx context.Context, home paddock.Partition, fn func(kv.Tx) error) error {
-	return f.Update(ctx, home, fn)
+	return f.run(ctx, home, fn)
 }
 
 func (f *farm) Update(ctx context.Context, home paddock.Partition, fn func(kv.Tx) error) error {
+	if f.updates.Add(1); f.slow.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	return f.run(ctx, home, fn)
+}
+
+func (f *farm) run(ctx context.Context, home paddock.Partition, fn func(kv.Tx) error) error {
 	if f.storeDown.Load() {
 		return paddock.ErrUnavailable
 	}

@@ -29,7 +29,7 @@ type term struct {
 	Config
 	ctx     context.Context
 	began   time.Time
-	joining chan struct{} // joins would all conflict on one counter, so they queue here
+	joining chan struct{} // holds a value while joiners are being admitted
 	// lastFence is the last fence number that was drawn. None is given twice, even once its name has been forgotten.
 	lastFence atomic.Uint64
 	// confirmed is how long after began the store last answered.
@@ -37,6 +37,7 @@ type term struct {
 
 	mu       sync.Mutex
 	tenants  map[paddock.Epoch]*tenant
+	joiners  []*joiner
 	held     map[heldKey]*heldMount
 	fencedAt map[fenceTarget]time.Time // the last fence of each that this term has lately fenced, unless it left
 	newest   paddock.Epoch             // every unfenced epoch up to this one is in tenants
