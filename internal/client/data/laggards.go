@@ -50,7 +50,7 @@ func (ls laggards) note(t timing) (shun bool) {
 		l = &laggard{}
 		ls[t.addr] = l
 	}
-	if now.Before(l.shunnedUntil) {
+	if ls.shuns(t.addr) {
 		return false
 	}
 	if l.marks == 0 {
@@ -62,14 +62,27 @@ func (ls laggards) note(t timing) (shun bool) {
 	if l.marks = min(l.marks+lateMarks, maxMarks); l.marks < maxMarks || l.shunning == 0 && now.Sub(l.markedSince) < benefitOfDoubt {
 		return false
 	}
-	l.shunning = min(max(2*l.shunning, minShunning), maxShunning)
-	l.marks, l.shunnedUntil = 0, now.Add(l.shunning)
+	ls.shun(t.addr)
 	return true
 }
 
+func (ls laggards) shun(addr string) {
+	if ls[addr] == nil {
+		ls[addr] = &laggard{}
+	}
+	if l := ls[addr]; !ls.shuns(addr) {
+		l.shunning = min(max(2*l.shunning, minShunning), maxShunning)
+		l.marks, l.shunnedUntil = 0, time.Now().Add(l.shunning)
+	}
+}
+
+func (ls laggards) shuns(addr string) bool {
+	return ls[addr] != nil && time.Now().Before(ls[addr].shunnedUntil)
+}
+
 func (ls laggards) shunned() (addrs []string) {
-	for addr, l := range ls {
-		if time.Now().Before(l.shunnedUntil) {
+	for addr := range ls {
+		if ls.shuns(addr) {
 			addrs = append(addrs, addr)
 		}
 	}

@@ -41,6 +41,7 @@ type Reader struct {
 
 	mu       sync.Mutex
 	suspects suspects
+	hedges   readHedges
 }
 
 type position struct {
@@ -126,8 +127,9 @@ func (r *Reader) fetch(ctx context.Context, part schema.Piece) (*block.ReadReply
 
 func (r *Reader) fetchFromAny(ctx context.Context, addrs []string, part schema.Piece, patience time.Duration) (*block.ReadReply, error) {
 	var errs []error
-	for _, addr := range r.order(addrs, part) {
-		bytes, err := r.fetchFrom(ctx, addr, part, patience)
+	addrs = r.order(addrs, part)
+	for i, addr := range addrs {
+		bytes, err := r.fetchHedged(ctx, addrs[i:], part, patience)
 		switch {
 		case err == nil:
 			if errors.Is(errors.Join(errs...), paddock.ErrCorrupt) {

@@ -3,7 +3,7 @@
 //
 // Neither knows a file, and neither repairs anything in place. A writer whose copy fails
 // moves to another arena (tenure.go). A reader tries another copy, and reports a corrupt one.
-// Both avoid a server that has lately failed them (suspects.go).
+// Both avoid a server that has lately failed them (suspects.go), and go round one that is late (reader_hedge.go, writer_hedge.go).
 package data
 
 import (
@@ -17,6 +17,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -63,6 +65,7 @@ type Writer struct {
 	wantRoom   wait.Bell
 	maySeal    wait.Bell
 	congestion *congestion
+	hedges     *rate.Limiter
 	// keptTurn holds a value during StoreKept, and guards the times of the first and last in a run of its refusals.
 	keptTurn                      chan struct{}
 	keptShortSince, keptRefusedAt time.Time
@@ -81,6 +84,7 @@ type Writer struct {
 // NewWriter returns a writer that works until the lease's epoch ends. It takes no arena until it needs one.
 func NewWriter(l *lease.Lease, router *route.Router, pool *wire.Pool, log *slog.Logger) *Writer {
 	w := &Writer{lease: l, router: router, pool: pool, log: log, congestion: newCongestion(), keptTurn: make(chan struct{}, 1),
+		hedges:   rate.NewLimiter(rate.Every(hedgePause), savedHedges),
 		wantRoom: wait.NewBell(), maySeal: wait.NewBell(), next: newTaking(), suspects: suspects{}, laggards: laggards{}}
 	w.ctx, w.cancel = context.WithCancelCause(l.Context())
 	w.running.Go(w.takeArenas)
@@ -118,7 +122,13 @@ func (w *Writer) store(ctx context.Context, bytes []byte, room *Reservation, kep
 			return api.Write{}, err
 		}
 		patience = max(patience<<min(failures-silences+silences/silencesPerDoubling, 4), w.congestion.leastPatience())
-		took, creditBytes, culprit, err := w.writeCopies(ctx, t.Addrs, request, patience)
+		race, hedge := w.newHedge(ctx, t, request)
+		took, creditBytes, culprit, err := w.writeCopies(race, t.Addrs, request, patience, hedge)
+		if second := hedge.finish(err); second != nil {
+			w.congestion.release(len(bytes))
+			w.abandon(t, len(bytes), "", false)
+			return *second, nil
+		}
 		if err == nil {
 			w.congestion.noteConfirmed(len(bytes), took.all)
 		} else if errors.Is(err, errSlow) && ctx.Err() == nil {
@@ -126,8 +136,7 @@ func (w *Writer) store(ctx context.Context, bytes []byte, room *Reservation, kep
 		}
 		w.congestion.release(len(bytes))
 		if err == nil {
-			w.confirm(t, len(bytes), took, creditBytes)
-			return api.Write{Token: t.Token, Piece: schema.Piece{Arena: t.Arena, Offset: request.Offset, Length: uint32(len(bytes)), Sums: sums}}, nil
+			return w.confirm(t, request, took, creditBytes), nil
 		}
 		if ctx.Err() != nil {
 			w.abandon(t, len(bytes), "", false)
@@ -173,7 +182,7 @@ func (w *Writer) suspectAgain(addrs []string) {
 
 // writeCopies sends the request to every address at once, and names the first that fails.
 // It waits for the copies in turn, so it can time only the last against the others, and picks that by chance.
-func (w *Writer) writeCopies(ctx context.Context, addrs []string, request *block.WriteRequest, patience time.Duration) (took timing, creditBytes uint64, culprit string, err error) {
+func (w *Writer) writeCopies(ctx context.Context, addrs []string, request *block.WriteRequest, patience time.Duration, hedge *hedge) (took timing, creditBytes uint64, culprit string, err error) {
 	start, first := time.Now(), rand.IntN(len(addrs))
 	addrs = slices.Concat(addrs[first:], addrs[:first])
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -185,10 +194,12 @@ func (w *Writer) writeCopies(ctx context.Context, addrs []string, request *block
 		received[i] = server.Received()
 		calls[i] = block.Write.Start(ctx, server, request)
 	}
+	hedge.watch(addrs, calls)
 	creditBytes = math.MaxUint64
 	for i, call := range calls {
 		credit, failure := call.Wait(ctx)
 		if failure == nil {
+			hedge.noteAnswer()
 			creditBytes = min(creditBytes, credit.Bytes)
 		} else if err == nil {
 			if culprit, err = addrs[i], failure; ctx.Err() != nil && w.pool.To(culprit).Received() <= received[i] {
@@ -260,10 +271,10 @@ func (w *Writer) place(ctx context.Context, request *block.WriteRequest, room *R
 	}
 }
 
-func (w *Writer) confirm(t *tenure, length int, took timing, creditBytes uint64) {
+func (w *Writer) confirm(t *tenure, request *block.WriteRequest, took timing, creditBytes uint64) api.Write {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	t.sending -= length
+	t.sending -= len(request.Data)
 	if !t.retired {
 		t.CreditBytes = max(t.CreditBytes, creditBytes)
 	}
@@ -272,6 +283,7 @@ func (w *Writer) confirm(t *tenure, length int, took timing, creditBytes uint64)
 		w.log.Info("a block server keeps answering late, so writes go elsewhere", "server", took.addr, "took", took.all, "others", took.others)
 		w.leave(took.addr, false)
 	}
+	return api.Write{Token: t.Token, Piece: schema.Piece{Arena: t.Arena, Offset: request.Offset, Length: uint32(len(request.Data)), Sums: request.Sums}}
 }
 
 // leave retires every tenure with a copy on the server.

@@ -26,8 +26,8 @@ import (
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
-// serveLeader lends arenas on the first of the servers that a writer does not avoid, or else on the first of all.
-func serveLeader(t *testing.T, net *simnet.Net, servers []string) {
+// serveLease starts a leader that gives out one epoch.
+func serveLease(t *testing.T, net *simnet.Net) *wire.Server {
 	meta := serve(t, net, "meta")
 	route.GetMap.Handle(meta, func(context.Context, *wire.Empty) (*route.Map, error) {
 		return &route.Map{Leads: []route.Lead{{Addr: "meta", Term: 1}}}, nil
@@ -35,6 +35,12 @@ func serveLeader(t *testing.T, net *simnet.Net, servers []string) {
 	api.Join.Handle(meta, func(context.Context, *api.JoinRequest) (*api.JoinReply, error) {
 		return &api.JoinReply{Epoch: 1, Lease: time.Hour, Partitions: 1}, nil
 	})
+	return meta
+}
+
+// serveLeader lends arenas on the first of the servers that a writer does not avoid, or else on the first of all.
+func serveLeader(t *testing.T, net *simnet.Net, servers []string) {
+	meta := serveLease(t, net)
 	var tokens atomic.Uint64
 	api.TakeArena.Handle(meta, func(_ context.Context, r *api.TakeArenaRequest) (*api.TakeArenaReply, error) {
 		first := slices.IndexFunc(servers, func(addr string) bool { return !slices.Contains(r.Avoid, addr) })

@@ -41,31 +41,29 @@ func TestWriterLeavesASlowDiskUntilItIsQuickAgain(t *testing.T) {
 	})
 }
 
-func TestWriterKeepsItsArenaIfLeavingWouldNotHelp(t *testing.T) {
-	slowDown := map[string]func(*Cluster){
-		"every disk is slow": func(c *Cluster) {
-			for _, b := range c.Blocks {
-				b.Slow(sluggish)
-			}
-		},
-		"a hiccup": func(c *Cluster) {
-			for _, b := range c.copiesOf(c.Mounts[0], "first")[1:] {
-				time.AfterFunc(800*time.Millisecond, b.Slow(sluggish))
-			}
-		},
-	}
-	for name, slow := range slowDown {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
-				c.publish(a, "first")
-				takings := c.overhear(api.TakeArena.Name)
-				slow(c)
-				if c.publishSteadily(a, 10*time.Second); len(takings()) > 0 {
-					t.Errorf("%d arenas were taken", len(takings()))
-				}
-			})
-		})
-	}
+func TestWriterKeepsItsArenaIfEveryDiskIsSlow(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "first")
+		takings := c.overhear(api.TakeArena.Name)
+		for _, b := range c.Blocks {
+			b.Slow(sluggish)
+		}
+		if c.publishSteadily(a, 10*time.Second); len(takings()) > 0 {
+			t.Errorf("%d arenas were taken", len(takings()))
+		}
+	})
+}
+
+func TestAHiccupHoldsUpNoFileAndCostsOneArena(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "first")
+		takings := c.overhear(api.TakeArena.Name)
+		time.AfterFunc(800*time.Millisecond, c.copiesOf(a, "first")[1].Slow(sluggish))
+		if share := c.publishSteadily(a, 10*time.Second); share > 0 || len(takings()) > 1 {
+			t.Errorf("%.0f%% of the files waited, and %d arenas were taken", 100*share, len(takings()))
+		}
+		c.CheckOffline()
+	})
 }
 
 func TestWriterPutsUpWithASlowDiskIfThereIsNoOther(t *testing.T) {

@@ -108,6 +108,9 @@ type Pending[Reply any] struct {
 	call   call
 }
 
+// IsAnswered reports whether Wait, which has yet to be called, would return at once. Any goroutine may call it.
+func (p Pending[Reply]) IsAnswered() bool { return p.call.err != nil || len(p.call.answered) > 0 }
+
 // Wait returns the reply.
 func (p Pending[Reply]) Wait(ctx context.Context) (*Reply, error) {
 	body, err := p.call.wait(ctx)
