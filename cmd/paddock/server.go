@@ -178,6 +178,11 @@ func (s *server) prepare(calls *wire.Server) {
 	failures := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "paddock_call_failures_total", Help: "Calls that this server refused or could not finish. POSIX errors do not count.",
 	}, []string{"method", "reason"})
+	queued := metrics.NewHistogram(prometheus.HistogramOpts{
+		Name: "paddock_queued_seconds", Help: "How long calls waited for their turn, of those that had to.",
+		Buckets: prometheus.ExponentialBuckets(.00025, 4, 9),
+	})
+	calls.Queued = func(waited time.Duration) { queued.Observe(waited.Seconds()) }
 	calls.Observe = func(method string, _ wire.Peer, took time.Duration, err error) {
 		durations.WithLabelValues(method).Observe(took.Seconds())
 		if code, failed := errors.AsType[paddock.Code](err); failed {

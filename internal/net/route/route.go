@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -36,6 +37,8 @@ type Router struct {
 	seeds []string
 	// polling holds a value while one of the calls that wait for news keeps asking for it. The others sleep.
 	polling chan struct{}
+	// published is closed, and replaced, by Learn.
+	published atomic.Pointer[chan struct{}]
 
 	mu          sync.Mutex
 	site        []string        // of the last map that was believed, without the retired seeds
@@ -52,8 +55,10 @@ type Router struct {
 
 // New returns a router that starts from the addresses of some metadata servers.
 func New(pool *wire.Pool, seeds []string) *Router {
-	return &Router{pool: pool, seeds: slices.Clone(seeds), servers: slices.Clone(seeds),
+	r := &Router{pool: pool, seeds: slices.Clone(seeds), servers: slices.Clone(seeds),
 		polling: make(chan struct{}, 1), changed: make(chan struct{}), asking: map[string]bool{}, digests: map[string]uint64{}, retired: map[string]bool{}}
+	r.published.Store(new(make(chan struct{})))
+	return r
 }
 
 // Call calls the method on p's leader. It tries again after transient failures
@@ -262,7 +267,7 @@ func (r *Router) ask(addr string, known uint64) {
 		m, err = AwaitMap.Call(ctx, r.pool.To(addr), &AwaitRequest{known})
 	}
 	if known = 0; err == nil && r.believes(addr, m) {
-		r.Learn(m)
+		r.learn(m)
 		known = m.digest()
 	}
 	r.mu.Lock()
@@ -284,7 +289,13 @@ func (r *Router) believes(addr string, m *Map) bool {
 }
 
 // Learn takes from m whatever is newer than what the router knows.
+// On a server, that is its own new map, so those who await one are answered.
 func (r *Router) Learn(m *Map) {
+	r.learn(m)
+	close(*r.published.Swap(new(make(chan struct{}))))
+}
+
+func (r *Router) learn(m *Map) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(m.Site) > 0 {

@@ -152,6 +152,19 @@ func TestAWaitingCallIsToldOfANewLeaderAndDoesNotPoll(t *testing.T) {
 	})
 }
 
+func TestAServerTellsOfItsNewMapThoughItsRouterKnewTheLeader(t *testing.T) {
+	inGroup(t, []string{"c"}, func(t *testing.T, g *group) {
+		for _, router := range g.own {
+			router.Learn(&route.Map{Leads: []route.Lead{{Addr: "b", Term: 1}}})
+		}
+		time.AfterFunc(time.Second, func() { g.elect("b", nil) })
+		began := time.Now()
+		if g.mustReach(t, "b"); time.Since(began) > 1100*time.Millisecond {
+			t.Errorf("the call took %v", time.Since(began))
+		}
+	})
+}
+
 func TestOneSeedIsEnoughEvenAfterItDies(t *testing.T) {
 	inGroup(t, []string{"a"}, func(t *testing.T, g *group) {
 		g.elect("a", nil)

@@ -16,8 +16,8 @@ const mapHold = 10 * time.Second
 func (r *Router) Serve(server *wire.Server, present func() *Map) {
 	GetMap.Handle(server, func(context.Context, *wire.Empty) (*Map, error) { return present(), nil })
 	AwaitMap.Handle(server, func(ctx context.Context, request *AwaitRequest) (*Map, error) {
-		if _, changed, _ := r.leader(0); present().digest() == request.Digest {
-			awaitNews(ctx, changed, mapHold)
+		if published := *r.published.Load(); present().digest() == request.Digest {
+			awaitNews(ctx, published, mapHold)
 		}
 		return present(), nil
 	})

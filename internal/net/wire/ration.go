@@ -20,6 +20,8 @@ const (
 	unitBytes = 32 << 10
 	// A connection that has had less than its share may save up savedUnits, which is enough for one small file's calls.
 	savedUnits = 16
+	// However many connections there are, they raise the least limit by no more than maxFloorFactor.
+	maxFloorFactor = 32
 	// The limit is adjusted each checkPause, by whether a goroutine waits for longer than queueTarget.
 	checkPause  = 2 * time.Millisecond
 	queueTarget = time.Millisecond
@@ -62,11 +64,12 @@ type share struct {
 
 // A ticket is a rationed call.
 type ticket struct {
-	from  *share
-	start int64
-	units int
-	span  uint64
-	turn  chan struct{} // nil unless it has had to wait
+	from   *share
+	start  int64
+	units  int
+	span   uint64
+	turn   chan struct{} // nil unless it has had to wait
+	waited time.Duration
 }
 
 func newRation() *ration { return &ration{awaitCheck: awaitCheck} }
@@ -119,7 +122,9 @@ func (r *ration) begin(from *share, requestBytes int) *ticket {
 	}
 	r.mu.Unlock()
 	if t.turn != nil {
+		queued := time.Now()
 		<-t.turn
+		t.waited = time.Since(queued)
 	}
 	return t
 }
@@ -142,7 +147,7 @@ func (r *ration) end(t *ticket, replyBytes int) {
 
 func (r *ration) isBusy() bool { return r.recent+r.older >= r.floor() }
 
-func (r *ration) floor() int { return min(r.Least+r.Each*r.callers, r.Most) }
+func (r *ration) floor() int { return min(r.Least+r.Each*r.callers, maxFloorFactor*r.Least, r.Most) }
 
 func (r *ration) hasRoom() bool { return r.recent+r.older < max(r.limit, r.floor()) }
 

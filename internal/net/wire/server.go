@@ -42,6 +42,8 @@ type Server struct {
 	network Network
 	// Observe, if set before Serve, is told of every finished call.
 	Observe func(method string, peer Peer, took time.Duration, err error)
+	// Queued, if set before Serve, is told how long each call waited that had to. See ration.go.
+	Queued func(waited time.Duration)
 	// Overhear, if set before Serve, sees each request that a handler has dealt with, before the reply leaves.
 	Overhear func(method string, peer Peer, request any, err error)
 	// Admit, if set before Serve, may refuse a call that the peer's role allows.
@@ -189,6 +191,9 @@ func (s *Server) answer(ctx context.Context, l *link, calls *underWay, h header,
 func (s *Server) runInTurn(ctx context.Context, peer Peer, from *share, id uint16, body payload) (reply Message, _ error) {
 	t := s.ration.begin(from, len(body.bytes))
 	defer func() { s.ration.end(t, sizeOf(reply)) }()
+	if t.turn != nil && s.Queued != nil {
+		s.Queued(t.waited)
+	}
 	if t.turn != nil && ctx.Err() != nil {
 		body.buffer.Free()
 		return nil, paddock.ErrBusy
