@@ -17,6 +17,8 @@ var Get = wire.Method[wire.Empty, Reading]{ID: 1950, Name: "speed.Get", Roles: p
 type Reading struct {
 	// Stall is the wait for the process to run at all, as on a host that is busy with something else. Sync is the wait for its disk.
 	Stall, Sync Delay
+	// Busy is the greatest share of the machine's processors that the process has used in one of those seconds.
+	Busy float64
 }
 
 // A Delay sums up the means of each of the last few seconds.

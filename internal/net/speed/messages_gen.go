@@ -62,8 +62,8 @@ func (z Delay) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reading) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendDuration(o, z.Stall.Median)
@@ -72,6 +72,7 @@ func (z *Reading) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendDuration(o, z.Sync.Median)
 	o = msgp.AppendDuration(o, z.Sync.Worst)
+	o = msgp.AppendFloat64(o, z.Busy)
 	return
 }
 
@@ -152,6 +153,14 @@ func (z *Reading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Busy, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Busy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -166,6 +175,6 @@ func (z *Reading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reading) Msgsize() (s int) {
-	s = 1 + 1 + msgp.DurationSize + msgp.DurationSize + 1 + msgp.DurationSize + msgp.DurationSize
+	s = 1 + 1 + msgp.DurationSize + msgp.DurationSize + 1 + msgp.DurationSize + msgp.DurationSize + msgp.Float64Size
 	return
 }

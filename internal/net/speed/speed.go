@@ -2,6 +2,7 @@
 package speed
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -31,13 +32,15 @@ const (
 // WhySlow returns "" unless the reading stands out from the others. If most are slow, none is.
 func (r Reading) WhySlow(others []Reading) string {
 	var stalls, syncs []time.Duration
+	var busy []float64
 	for _, other := range others {
+		busy = append(busy, other.Busy)
 		if stalls = append(stalls, other.Stall.Worst); other.Sync.Worst > 0 {
 			syncs = append(syncs, other.Sync.Worst)
 		}
 	}
 	switch {
-	case r.Stall.standsOut(slowStall, stalls):
+	case r.Stall.standsOut(slowStall, stalls) && !r.isBusiest(busy):
 		return fmt.Sprintf("its process waits %v on average for its machine to run it", r.Stall.Median.Round(time.Millisecond))
 	case r.Sync.standsOut(slowSync, syncs):
 		return fmt.Sprintf("its disk takes %v to sync", r.Sync.Median.Round(time.Millisecond))
@@ -46,8 +49,16 @@ func (r Reading) WhySlow(others []Reading) string {
 }
 
 func (d Delay) standsOut(least time.Duration, others []time.Duration) bool {
-	return len(others) > 0 && d.Median >= max(least, slowFactor*slices.Sorted(slices.Values(others))[len(others)/2])
+	return len(others) > 0 && d.Median >= max(least, slowFactor*median(others))
 }
+
+// isBusiest reports whether the server's own work could explain its stalls, since a scheduler makes the greediest
+// process wait. That work would follow its leads to any other server. One that is starved gets less done than the others.
+func (r Reading) isBusiest(others []float64) bool {
+	return r.Busy > 0.5 || r.Busy > max(0.1, 1.25*median(others))
+}
+
+func median[T cmp.Ordered](values []T) T { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
 // A Meter takes a server's readings.
 type Meter struct {
@@ -66,14 +77,15 @@ func NewMeter(server *wire.Server, syncSeconds prometheus.Histogram) *Meter {
 // Run takes a reading about once a second until ctx ends, and passes each to then, if that is not nil.
 func (m *Meter) Run(ctx context.Context, then func(Reading)) {
 	var stalls, syncs [seconds]time.Duration
+	var busy [seconds]float64
 	for i := 0; ; i = (i + 1) % seconds {
 		timeBefore, countBefore := m.syncs()
-		if stalls[i] = sampleStalls(ctx); ctx.Err() != nil {
+		if stalls[i], busy[i] = sample(ctx); ctx.Err() != nil {
 			return
 		}
 		took, count := m.syncs()
 		syncs[i] = (took - timeBefore) / time.Duration(max(count-countBefore, 1))
-		reading := Reading{delayOf(stalls), delayOf(syncs)}
+		reading := Reading{delayOf(stalls), delayOf(syncs), slices.Max(busy[:])}
 		if m.reading.Store(&reading); then != nil {
 			then(reading)
 		}
@@ -91,9 +103,8 @@ func (m *Meter) syncs() (took time.Duration, count uint64) {
 	return time.Duration(metric.GetHistogram().GetSampleSum() * float64(time.Second)), metric.GetHistogram().GetSampleCount()
 }
 
-// sampleStalls returns how late timers are, on average, for a second. They fire at random, so that no regular pause falls between them.
-// It returns zero if the process's own work could be the cause, since that would follow its leads to any other machine.
-func sampleStalls(ctx context.Context) time.Duration {
+// sample returns how late timers are, on average, for a second, and how busy the process is. They fire at random, so that no regular pause falls between them.
+func sample(ctx context.Context) (stall time.Duration, busy float64) {
 	var stalled, samples time.Duration
 	began, spent := time.Now(), cpuTime()
 	for ; time.Since(began) < time.Second && ctx.Err() == nil; samples++ {
@@ -102,10 +113,7 @@ func sampleStalls(ctx context.Context) time.Duration {
 			stalled += time.Since(due)
 		}
 	}
-	if 2*(cpuTime()-spent) > time.Duration(runtime.NumCPU())*time.Since(began) {
-		return 0
-	}
-	return stalled / max(samples, 1)
+	return stalled / max(samples, 1), (cpuTime() - spent).Seconds() / max(time.Since(began), time.Second).Seconds() / float64(runtime.NumCPU())
 }
 
 func cpuTime() time.Duration {
