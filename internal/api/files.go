@@ -115,6 +115,9 @@ type IDRange struct {
 type Change struct {
 	ID     CallID
 	Caller Caller
+	// Finished has files of the same partition that the epoch is no longer writing, if the change succeeds. See SetIntent.
+	Finished []paddock.Inode
+	Busy     []Busy
 }
 
 // Header finds the Change in any request that begins with one.

@@ -89,16 +89,9 @@ func (z *AllocateRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Change.ID.MarshalMsg(o)
+	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Change", "ID")
-		return
-	}
-	o, err = z.Change.Caller.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Change", "Caller")
+		err = msgp.WrapError(err, "Change")
 		return
 	}
 	o, err = z.Inode.MarshalMsg(o)
@@ -121,36 +114,10 @@ func (z *AllocateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Change.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Change")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Change.ID.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "ID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Change.Caller.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "Caller")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -201,7 +168,7 @@ func (z *AllocateRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *AllocateRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Inode.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -737,8 +704,8 @@ func (z *Caller) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -748,6 +715,22 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "Caller")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Finished)))
+	for za0001 := range z.Finished {
+		o, err = z.Finished[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Finished", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Busy)))
+	for za0002 := range z.Busy {
+		o, err = z.Busy[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Busy", za0002)
+			return
+		}
 	}
 	return
 }
@@ -777,6 +760,56 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Finished")
+			return
+		}
+		if zb0002 > ze7f625aelimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Finished) >= int(zb0002) {
+			z.Finished = (z.Finished)[:zb0002]
+		} else {
+			z.Finished = make([]paddock.Inode, zb0002)
+		}
+		for za0001 := range z.Finished {
+			bts, err = z.Finished[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Finished", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Busy")
+			return
+		}
+		if zb0003 > ze7f625aelimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Busy) >= int(zb0003) {
+			z.Busy = (z.Busy)[:zb0003]
+		} else {
+			z.Busy = make([]Busy, zb0003)
+		}
+		for za0002 := range z.Busy {
+			bts, err = z.Busy[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Busy", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -791,7 +824,14 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Change) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + z.Caller.Msgsize()
+	s = 1 + z.ID.Msgsize() + z.Caller.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Finished {
+		s += z.Finished[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Busy {
+		s += z.Busy[za0002].Msgsize()
+	}
 	return
 }
 
@@ -1268,16 +1308,9 @@ func (z *LinkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Change.ID.MarshalMsg(o)
+	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Change", "ID")
-		return
-	}
-	o, err = z.Change.Caller.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Change", "Caller")
+		err = msgp.WrapError(err, "Change")
 		return
 	}
 	o, err = z.Dir.MarshalMsg(o)
@@ -1303,36 +1336,10 @@ func (z *LinkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Change.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Change")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Change.ID.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "ID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Change.Caller.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "Caller")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1375,7 +1382,7 @@ func (z *LinkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LinkRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Inode.Msgsize()
+	s = 1 + z.Change.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Inode.Msgsize()
 	return
 }
 
@@ -1784,16 +1791,9 @@ func (z *MakeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 10
 	o = append(o, 0x9a)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Change.ID.MarshalMsg(o)
+	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Change", "ID")
-		return
-	}
-	o, err = z.Change.Caller.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Change", "Caller")
+		err = msgp.WrapError(err, "Change")
 		return
 	}
 	o, err = z.Dir.MarshalMsg(o)
@@ -1821,36 +1821,10 @@ func (z *MakeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Change.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Change")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Change.ID.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "ID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Change.Caller.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "Caller")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1941,7 +1915,7 @@ func (z *MakeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MakeRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
+	s = 1 + z.Change.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.Uint32Size + msgp.Uint32Size + msgp.StringPrefixSize + len(z.Target) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
@@ -2038,16 +2012,9 @@ func (z *PublishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 10
 	o = append(o, 0x9a)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Change.ID.MarshalMsg(o)
+	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Change", "ID")
-		return
-	}
-	o, err = z.Change.Caller.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Change", "Caller")
+		err = msgp.WrapError(err, "Change")
 		return
 	}
 	o, err = z.Inode.MarshalMsg(o)
@@ -2089,36 +2056,10 @@ func (z *PublishRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Change.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Change")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Change.ID.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "ID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Change.Caller.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "Caller")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2131,20 +2072,20 @@ func (z *PublishRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Writes")
 			return
 		}
-		if zb0003 > ze7f625aelimitArrays {
+		if zb0002 > ze7f625aelimitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Writes) >= int(zb0003) {
-			z.Writes = (z.Writes)[:zb0003]
+		if cap(z.Writes) >= int(zb0002) {
+			z.Writes = (z.Writes)[:zb0002]
 		} else {
-			z.Writes = make([]Write, zb0003)
+			z.Writes = make([]Write, zb0002)
 		}
 		for za0001 := range z.Writes {
 			bts, err = z.Writes[za0001].UnmarshalMsg(bts)
@@ -2172,20 +2113,20 @@ func (z *PublishRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "OrIfExtents")
 			return
 		}
-		if zb0004 > ze7f625aelimitArrays {
+		if zb0003 > ze7f625aelimitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.OrIfExtents) >= int(zb0004) {
-			z.OrIfExtents = (z.OrIfExtents)[:zb0004]
+		if cap(z.OrIfExtents) >= int(zb0003) {
+			z.OrIfExtents = (z.OrIfExtents)[:zb0003]
 		} else {
-			z.OrIfExtents = make([]schema.Extent, zb0004)
+			z.OrIfExtents = make([]schema.Extent, zb0003)
 		}
 		for za0002 := range z.OrIfExtents {
 			bts, err = z.OrIfExtents[za0002].UnmarshalMsg(bts)
@@ -2243,7 +2184,7 @@ func (z *PublishRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *PublishRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Inode.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Writes {
 		s += z.Writes[za0001].Msgsize()
 	}
@@ -2260,16 +2201,9 @@ func (z *RemoveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
 	o = append(o, 0x95)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Change.ID.MarshalMsg(o)
+	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Change", "ID")
-		return
-	}
-	o, err = z.Change.Caller.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Change", "Caller")
+		err = msgp.WrapError(err, "Change")
 		return
 	}
 	o, err = z.Dir.MarshalMsg(o)
@@ -2296,36 +2230,10 @@ func (z *RemoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Change.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Change")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Change.ID.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "ID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Change.Caller.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "Caller")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2376,7 +2284,7 @@ func (z *RemoveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RemoveRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + z.Believed.Msgsize()
+	s = 1 + z.Change.Msgsize() + z.Dir.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + z.Believed.Msgsize()
 	return
 }
 
@@ -2385,16 +2293,9 @@ func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
 	o = append(o, 0x97)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Change.ID.MarshalMsg(o)
+	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Change", "ID")
-		return
-	}
-	o, err = z.Change.Caller.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Change", "Caller")
+		err = msgp.WrapError(err, "Change")
 		return
 	}
 	o, err = z.FromDir.MarshalMsg(o)
@@ -2427,36 +2328,10 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Change.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Change")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Change.ID.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "ID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Change.Caller.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "Caller")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2523,7 +2398,7 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.FromDir.Msgsize() + msgp.StringPrefixSize + len(z.FromName) + z.ToDir.Msgsize() + msgp.StringPrefixSize + len(z.ToName) + msgp.Uint32Size + z.Believed.Msgsize()
+	s = 1 + z.Change.Msgsize() + z.FromDir.Msgsize() + msgp.StringPrefixSize + len(z.FromName) + z.ToDir.Msgsize() + msgp.StringPrefixSize + len(z.ToName) + msgp.Uint32Size + z.Believed.Msgsize()
 	return
 }
 
@@ -2532,16 +2407,9 @@ func (z *SetAttrRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 11
 	o = append(o, 0x9b)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Change.ID.MarshalMsg(o)
+	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Change", "ID")
-		return
-	}
-	o, err = z.Change.Caller.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Change", "Caller")
+		err = msgp.WrapError(err, "Change")
 		return
 	}
 	o, err = z.Inode.MarshalMsg(o)
@@ -2570,36 +2438,10 @@ func (z *SetAttrRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Change.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Change")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Change.ID.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "ID")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Change.Caller.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "Caller")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2613,13 +2455,13 @@ func (z *SetAttrRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0003 uint16
-			zb0003, bts, err = msgp.ReadUint16Bytes(bts)
+			var zb0002 uint16
+			zb0002, bts, err = msgp.ReadUint16Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Set")
 				return
 			}
-			z.Set = Field(zb0003)
+			z.Set = Field(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2702,7 +2544,7 @@ func (z *SetAttrRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SetAttrRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Change.ID.Msgsize() + z.Change.Caller.Msgsize() + z.Inode.Msgsize() + msgp.Uint16Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + msgp.Uint16Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

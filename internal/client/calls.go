@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -116,7 +117,14 @@ func changeUnder[Request, Reply any, R changeRequest[Request]](ctx context.Conte
 	// The grace of a withdrawal counts towards the patience.
 	ctx, cancel := context.WithTimeout(ctx, max(c.config.Patience-lease.Grace, c.config.Patience/2))
 	defer cancel()
-	return changeWithin(ctx, c, under.lease, who, p, m, request)
+	if _, ok := any(request).(api.Routine); !ok {
+		return changeWithin(ctx, c, under.lease, who, p, m, request)
+	}
+	var end func(removed bool)
+	request.Header().Finished, end = under.lingering.carry(p)
+	reply, err := changeWithin(ctx, c, under.lease, who, p, m, request)
+	end(err == nil)
+	return reply, err
 }
 
 // changeWithin is changeUnder with no limit but ctx.
@@ -124,13 +132,33 @@ func changeWithin[Request, Reply any, R changeRequest[Request]](ctx context.Cont
 	c.metrics.count(m.Name)
 	header := request.Header()
 	header.Caller.UserNamespace = who.userNamespace() // at once, since a change's refusal may be stored as its answer
+	var end func(*api.News)
+	if routine, ok := any(request).(api.Routine); ok {
+		header.Busy, end = c.cache.BeginChange(routine.Subject(), header.Finished)
+	}
 	var reply *Reply
+	var news *api.News
+	var unsure atomic.Bool // an attempt may have changed held keys unannounced
 	err := under.Change(ctx, p, &header.ID, func(ctx context.Context, leader *wire.Client) error {
-		return withGroups(who, &header.Caller, func() (err error) {
-			reply, err = m.Call(ctx, leader, request)
+		return withGroups(who, &header.Caller, func() error {
+			answer, err := api.AndNews(m).Call(ctx, leader, request)
+			if err == nil {
+				reply, news = answer.Reply, answer.News
+			} else if paddock.Transient(err) {
+				unsure.Store(true)
+			}
 			return err
 		})
 	})
+	switch {
+	case end == nil:
+	case unsure.Load():
+		end(nil)
+	case err != nil:
+		end(&api.News{})
+	default:
+		end(news)
+	}
 	if doubt, ok := errors.AsType[*lease.Doubt](err); ok {
 		return nil, &lateAnswer[Reply]{doubt, &reply}
 	}

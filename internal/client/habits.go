@@ -23,6 +23,8 @@ const (
 // A habit is what this mount has done in a directory since it last wrote there.
 type habit struct {
 	written bool
+	// made says that this mount has made it, and has yet to ask for it as a holding.
+	made bool
 	// ahead says that it has lain still for long, and that nothing has been looked up in it yet.
 	ahead bool
 	// proven says that a name has got the same answer twice.
@@ -62,8 +64,30 @@ func (hs *habits) update(dir paddock.Inode, change func(*habit)) habit {
 	return h
 }
 
+func (hs *habits) of(dir paddock.Inode) habit {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	h, _ := hs.byDir.Peek(dir)
+	return h
+}
+
 func (hs *habits) wrote(dir paddock.Inode) {
-	hs.update(dir, func(h *habit) { *h = habit{written: true} })
+	hs.update(dir, func(h *habit) { *h = habit{written: true, made: h.made} })
+}
+
+func (hs *habits) made(dir paddock.Inode) {
+	hs.update(dir, func(h *habit) { h.made = true })
+}
+
+// takeMade may be asked of any inode.
+func (hs *habits) takeMade(dir paddock.Inode) bool {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	h, _ := hs.byDir.Peek(dir)
+	if h.made {
+		hs.byDir.Add(dir, habit{written: true})
+	}
+	return h.made
 }
 
 // listed expects the entries to be looked up next, and sets the count so that the second look-up fetches a shelf.

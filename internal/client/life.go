@@ -39,7 +39,8 @@ type life struct {
 	writer      *data.Writer
 	delegations *delegation.Holder
 	// holders counts the lockers for which the servers may have a lock.
-	holders *atomic.Int64
+	holders   *atomic.Int64
+	lingering lingering
 	// rejoins is served once the life has ended, until there is a next, which closes followed.
 	rejoins  chan rejoinRequest
 	followed chan struct{}

@@ -85,6 +85,9 @@ func (c *Client) Make(ctx context.Context, who Caller, request api.MakeRequest) 
 	if err != nil {
 		return api.Attr{}, err
 	}
+	if reply.Attr.IsDir() {
+		c.habits.made(reply.Attr.Inode)
+	}
 	return c.seen(&reply.Attr, nil)
 }
 

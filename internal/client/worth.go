@@ -32,6 +32,9 @@ func (c *Client) consider(dir paddock.Inode, entry kv.Key, attr *api.Attr) {
 	switch {
 	case attr != nil && attr.IsDir():
 		c.want(dir, entry, attr, true)
+		if c.servesKernel.Load() && c.isSettled(attr) {
+			c.wantTimes(attr.Inode)
+		}
 		if c.Age(attr.Ctime) > longStill {
 			c.habits.update(attr.Inode, func(h *habit) { h.ahead = h.found+h.missing == 0 && !h.written })
 		}
@@ -73,7 +76,7 @@ func (c *Client) enter(dir paddock.Inode, name string) bool {
 		return false
 	}
 	select {
-	case <-c.cache.WantShelf(grant.ShelfRequest{Dir: next, Most: entriesPerLookup, StillFor: longStill}):
+	case <-c.cache.WantShelf(grant.ShelfRequest{Dir: next, Most: entriesPerLookup, StillFor: longStill, Times: c.servesKernel.Load()}):
 		return c.cache.Read(func(tx *cache.Tx) { tx.Get(schema.InodeKey(next)) })
 	case <-time.After(enterPatience):
 		return false
@@ -86,6 +89,24 @@ func (c *Client) want(dir paddock.Inode, entry kv.Key, attr *api.Attr, evenIfNew
 	if attr != nil {
 		c.cache.Want(schema.InodeKey(attr.Inode), evenIfNew)
 	}
+}
+
+// considerStat caches an inode that lies still, and has been asked about twice with no look-up: a directory that paths
+// lead through, or a file that is open here for reading. The mount looks at those now and then, to see whether they have grown.
+func (c *Client) considerStat(attr *api.Attr) {
+	isWorthIt := attr.IsDir() || c.files.find(attr.Inode) != nil && !c.Writes(attr.Inode)
+	if !isWorthIt || !c.isSettled(attr) || !c.cache.Repeats(schema.ChangeTimeKey(attr.Inode), uint64(attr.Ctime)) {
+		return
+	}
+	if c.cache.Want(schema.InodeKey(attr.Inode), attr.IsDir()); attr.IsDir() {
+		c.wantTimes(attr.Inode)
+	}
+}
+
+// wantTimes is for what a stat of a directory needs besides its record. A kernel asks for that at every step along a path.
+func (c *Client) wantTimes(dir paddock.Inode) {
+	c.cache.Want(schema.ChangeTimeKey(dir), false)
+	c.cache.Want(schema.SubdirectoriesKey(dir), false)
 }
 
 func fingerprint(attr *api.Attr) uint64 {
@@ -108,3 +129,12 @@ func (c *Client) Age(stamp int64) time.Duration {
 
 // IsPutInPlace reports whether a file has been renamed, or the like, since it was last written. It is then probably finished.
 func IsPutInPlace(attr *api.Attr) bool { return attr.Ctime > attr.Mtime }
+
+// WouldAskBeforeChange reports whether this mount has been changing names in dir, and would need a server to look this one up.
+func (c *Client) WouldAskBeforeChange(dir paddock.Inode, name string) bool {
+	if h := c.habits.of(dir); !h.written || h.made {
+		return false
+	}
+	get := func(tx kv.Tx) { tx.Get(schema.EntryKey(dir, name)) }
+	return !c.cache.ReadHeld(dir, get) && !c.cache.Read(func(tx *cache.Tx) { get(tx) })
+}

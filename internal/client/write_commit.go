@@ -132,10 +132,17 @@ func (d *draft) desert() {
 
 // dropHandle notes that one of the draft's handles has been released, and reports whether any pieces are left.
 func (d *draft) dropHandle(h *Handle) (dirty bool) {
+	c, lingers := d.file.client, false
+	c.files.hold(c, d.file.inode)
+	defer func() {
+		if !lingers {
+			c.files.release(d.file)
+		}
+	}()
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	d.handles = slices.DeleteFunc(d.handles, func(other *Handle) bool { return other == h })
-	d.dropIntentIfDue()
+	lingers = d.lingerIfDue()
 	if len(d.handles) == 0 && d.pin != nil {
 		d.withdrawCommit() // its condition may be the weaker one
 	}

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/grant"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -40,7 +42,7 @@ func change[Reply any](ctx context.Context, f *files, home paddock.Partition, re
 	if err := f.admit(ctx, home, request.ID); err != nil {
 		return nil, err
 	}
-	a := &attempt[Reply]{home: home, id: request.ID, caller: callerOf(ctx, request.Caller), run: run}
+	a := &attempt[Reply]{home: home, id: request.ID, caller: callerOf(ctx, request.Caller), finished: request.Finished, run: run}
 	a.squashed = wire.PeerOf(ctx).SquashRoot
 	var deadline time.Time
 	if a.id.Withdraw {
@@ -51,7 +53,7 @@ func change[Reply any](ctx context.Context, f *files, home paddock.Partition, re
 	lasting := wire.Lasting(ctx)
 	var room roomSeeker
 	for {
-		err := f.store.Update(store.WithDeadline(store.WithOrigin(ctx, uint64(a.id.Epoch)), deadline), home, a.transact)
+		err := f.store.Update(store.WithDeadline(ctx, deadline), home, a.transact)
 		refusal, refused := errors.AsType[syscall.Errno](a.verdict)
 		wanted, needsRoom := errors.AsType[namespace.RoomError](err)
 		switch {
@@ -77,6 +79,26 @@ func change[Reply any](ctx context.Context, f *files, home paddock.Partition, re
 	}
 }
 
+// serveRoutine registers a change that may pass its caller's holdings, and answers with news of them.
+func serveRoutine[Request, Reply any, R interface {
+	*Request
+	api.Routine
+}](server *wire.Server, grantor *grant.Grantor, m wire.Method[Request, Reply], handler func(context.Context, R) (*Reply, error)) {
+	api.AndNews(m).Handle(server, func(ctx context.Context, request *Request) (*api.WithNews[Reply], error) {
+		r := R(request)
+		pass := grantor.Pass(ctx, r.Subject().Partition(), r.Header().Busy)
+		if pass == nil {
+			reply, err := handler(ctx, r)
+			return &api.WithNews[Reply]{Reply: reply}, err
+		}
+		reply, err := handler(store.WithOrigin(ctx, pass.Origin), r)
+		if err != nil || r.Header().ID.Retry {
+			return &api.WithNews[Reply]{Reply: reply}, cmp.Or(pass.Abandon(ctx), err)
+		}
+		return &api.WithNews[Reply]{Reply: reply, News: pass.End()}, nil
+	})
+}
+
 func readClock(context.Context, *wire.Empty) (*api.ClockReply, error) {
 	return &api.ClockReply{Time: time.Now().UnixNano()}, nil
 }
@@ -98,6 +120,8 @@ type attempt[Reply any] struct {
 	caller api.Caller
 	run    rule[Reply]
 	late   bool
+	// finished is as in api.Change.
+	finished []paddock.Inode
 	// squashed says that the credential may not act as root.
 	squashed bool
 	// refusal, once set, is stored in place of running the rule.
@@ -145,6 +169,9 @@ func (a *attempt[Reply]) step(call *namespace.Call) (err error) {
 	if a.refusal != 0 {
 		a.receipt.Errno = uint32(a.refusal)
 		return nil
+	}
+	if err := call.FinishWriting(a.home, a.finished); err != nil {
+		return err
 	}
 	switch a.reply, a.verdict = a.run(call); a.verdict {
 	case nil:

@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/meta/delegation"
+	"github.com/paddockfs/paddock/internal/meta/grant"
 	"github.com/paddockfs/paddock/internal/meta/usage"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
@@ -50,7 +51,7 @@ type files struct {
 }
 
 // serveFiles registers the file calls. Call it before the store runs.
-func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, arenas arenas, arbiter *delegation.Arbiter, quotas *usage.Keeper, owner api.Caller, seed uint64) {
+func serveFiles(server *wire.Server, s *store.Store, grantor *grant.Grantor, holders *lease.Holders, arenas arenas, arbiter *delegation.Arbiter, quotas *usage.Keeper, owner api.Caller, seed uint64) {
 	f := &files{store: s, holders: holders, arenas: arenas, arbiter: arbiter, usage: quotas, serials: newSerials(s)}
 	f.directories.Store(seed)
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) { f.format(ctx, p, owner) })
@@ -65,20 +66,20 @@ func serveFiles(server *wire.Server, s *store.Store, holders *lease.Holders, are
 	api.HasRoom.Handle(server, f.hasRoom)
 
 	api.Clock.Handle(server, readClock)
-	api.Make.Handle(server, f.make)
-	api.Link.Handle(server, f.link)
-	api.Remove.Handle(server, f.remove)
-	api.Rename.Handle(server, f.rename)
-	api.SetAttr.Handle(server, f.setAttrAndTell)
-	api.Publish.Handle(server, f.publish)
-	api.SetIntent.Handle(server, f.setIntent)
+	serveRoutine(server, grantor, api.Make, f.make)
+	serveRoutine(server, grantor, api.Link, f.link)
+	serveRoutine(server, grantor, api.Remove, f.remove)
+	serveRoutine(server, grantor, api.Rename, f.rename)
+	serveRoutine(server, grantor, api.SetAttr, f.setAttrAndTell)
+	serveRoutine(server, grantor, api.Publish, f.publish)
+	serveRoutine(server, grantor, api.SetIntent, f.setIntent)
 	api.SetRunning.Handle(server, f.setRunning)
-	api.Allocate.Handle(server, f.allocate)
-	api.Delegate.Handle(server, f.delegate)
+	serveRoutine(server, grantor, api.Allocate, f.allocate)
+	serveRoutine(server, grantor, api.Delegate, f.delegate)
 
 	api.GetXattr.Handle(server, f.getXattr)
 	api.ListXattrs.Handle(server, f.listXattrs)
-	api.SetXattr.Handle(server, f.setXattr)
+	serveRoutine(server, grantor, api.SetXattr, f.setXattr)
 
 	api.SetTrash.Handle(server, f.setTrash)
 	api.ListTrash.Handle(server, f.listTrash)

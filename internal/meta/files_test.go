@@ -61,7 +61,7 @@ func withFileServer(t *testing.T, test func(*fileServer)) {
 		s.store = storetest.Open(t, testPartitions, func(c *store.Config) { c.Server = server })
 		holders := lease.NewHolders(s.store)
 		quotas := usage.Start(usage.Config{Store: s.store, Lookout: reclaim.NewLookout(nil), Server: server, Log: slog.New(slog.DiscardHandler)})
-		serveFiles(server, s.store, holders, arenaOne{}, delegation.NewArbiter(server, s.store, holders, time.Minute), quotas, api.Caller{}, 0)
+		serveFiles(server, s.store, nil, holders, arenaOne{}, delegation.NewArbiter(server, s.store, holders, time.Minute), quotas, api.Caller{}, 0)
 		storetest.Run(t, s.store)
 		listener, err := node.Listen("meta1")
 		s.expect("listen", err, nil)

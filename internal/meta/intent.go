@@ -14,8 +14,10 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/grant"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
@@ -36,6 +38,7 @@ func (f *files) setIntent(ctx context.Context, r *api.SetIntentRequest) (*wire.E
 //
 // A damaged record must not hold up a fence. A file that has one on its path is passed over: its own rename is refused all the same.
 func breakIntents(ctx context.Context, db kv.DB, p paddock.Partition, e paddock.Epoch) error {
+	ctx = store.WithOrigin(ctx, grant.Unseen) // or the fence would wait for its own mount to give back its directories
 	for limit := intentsPerStep; ; {
 		var rows []kv.Key
 		step := func(each func(kv.Tx, kv.Key)) error {

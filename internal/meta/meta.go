@@ -106,13 +106,13 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	pool.AllowDetours(detoursToBlockServers(s.Router(), cfg.Addr))
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) { grantor.Lead(ctx, s, p) })
-	assemble(cfg, s, pool, server, usage.Start(usage.Config{Store: s, Lookout: lookout, Server: server, Log: cfg.Log, Metrics: cfg.Metrics}))
+	assemble(cfg, s, pool, server, grantor, usage.Start(usage.Config{Store: s, Lookout: lookout, Server: server, Log: cfg.Log, Metrics: cfg.Metrics}))
 	reclaim.Start(reclaim.Config{Store: s, Lookout: lookout, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	check.Start(check.Config{Store: s, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	populate.Serve(server, s)
 	// These are the bulk of a farm's load.
 	limits := wire.Limits{Least: 2 * runtime.GOMAXPROCS(0), Each: 4, Most: math.MaxInt32, Span: 50 * time.Millisecond}
-	server.Ration(limits, api.Lookup.ID, api.GetAttr.ID, api.Open.ID, api.Extents.ID, api.List.ID, api.GetXattr.ID, grant.Fetch.ID, grant.FetchShelf.ID,
+	server.Ration(limits, api.Lookup.ID, api.GetAttr.ID, api.Open.ID, api.Extents.ID, api.List.ID, api.GetXattr.ID, grant.Fetch.ID, grant.FetchShelf.ID, grant.Hold.ID,
 		api.Make.ID, api.Link.ID, api.Remove.ID, api.Rename.ID, api.SetAttr.ID, api.SetXattr.ID, api.Publish.ID)
 	if cfg.Opened != nil {
 		cfg.Opened(s)
@@ -144,7 +144,7 @@ func detoursToBlockServers(router *route.Router, own string) func(addr string) [
 }
 
 // assemble gives the store its duties and the server its methods.
-func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server, quotas *usage.Keeper) {
+func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server, grantor *grant.Grantor, quotas *usage.Keeper) {
 	holders := lease.NewHolders(s)
 	var keeper *lease.Keeper
 	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, TooFewHosts: cfg.TooFewHosts, Grace: cfg.Grace, Lease: cfg.Lease,
@@ -162,5 +162,5 @@ func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server, 
 	arbiter := delegation.NewArbiter(server, s, holders, cfg.Lease)
 	s.WhileLeading(arbiter.Lead)
 	serveReservations(server, s)
-	serveFiles(server, s, holders, arenas, arbiter, quotas, api.Caller{UID: cfg.RootUID, GID: cfg.RootGID}, cfg.Seed)
+	serveFiles(server, s, grantor, holders, arenas, arbiter, quotas, api.Caller{UID: cfg.RootUID, GID: cfg.RootGID}, cfg.Seed)
 }

@@ -47,6 +47,16 @@ func (fs *filesystem) create(r *request, name string, mode uint32, flags int, fi
 	}
 }
 
+// statUnlessJustCreated answers the check of permissions with which the kernel ends a create from the create's own reply, which is of the same call.
+func (fs *filesystem) statUnlessJustCreated(r *request) (client.Answer, error) {
+	if made, _ := fs.retries.made.Peek(r.thread()); made == r.inode && !fs.client.Holds(r.inode) && fs.seesOpener(r) {
+		if attr, open := fs.client.OpenAttr(r.inode); open {
+			return client.Answer{Attr: attr}, nil
+		}
+	}
+	return fs.client.Stat(r.ctx, r.inode)
+}
+
 // outlastCreate passes on the outcome of a stat, unless that ends a create and finds its file freed, as it can after a fence.
 // ESTALE would have the kernel make the create a second time.
 func (fs *filesystem) outlastCreate(r *request, attr api.Attr, err error) (api.Attr, error) {

@@ -86,7 +86,7 @@ func (fs *filesystem) stat(r *request, node uint64) (client.Answer, error) {
 	}
 	defer r.outsideWrites()
 	fs.publishForWriter(r)
-	answer, err := fs.client.Stat(r.ctx, r.inode)
+	answer, err := fs.statUnlessJustCreated(r)
 	if err != nil || answer.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return answer, err
 	}

@@ -50,6 +50,10 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	r := fs.begin(cancel, in)
 	fs.leases.Heard(r.thread())
 	fs.gateway.noteLookup(&r)
+	if deferred, err := fs.deferLookUp(&r, in, at, out); deferred {
+		fs.trails.Leave(r.thread())
+		return r.end(err)
+	}
 	hadLink := fs.nodes.LinkAt(at)
 	answer, err := fs.find(&r, name)
 	if p := fs.pins.crossed(at, fs.pickedAfter(&r, at)); p != nil {
@@ -245,6 +249,7 @@ func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name stri
 	if err == nil {
 		fs.nodes.Removed(at, fs.foundAt(&r, at))
 	}
+	fs.noteLeft(r.inode, at)
 	return r.endChange(err)
 }
 
@@ -277,6 +282,7 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 			return fs.rename(&r, source, target, request)
 		})
 	}
+	fs.noteLeft(r.inode, source)
 	fs.client.NoteMove(r.ctx, r.caller, moved, schema.Link{Dir: request.ToDir, Name: to}, err)
 	return r.endChange(err)
 }

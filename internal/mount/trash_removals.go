@@ -35,14 +35,19 @@ func removalKind(name string) uint32 {
 	return 0
 }
 
-// lookUpRemoval reports whether it has made up a node. That is the caller's own, or a sticky directory would keep it.
+// lookUpRemoval reports whether it has made up a node.
 func (p *permits) lookUpRemoval(in *fuse.InHeader, name string, out *fuse.EntryOut) bool {
 	kind := removalKind(name)
 	if kind != 0 {
-		out.NodeId = dentry.MadeUpNode(p.madeUp.Add(1))
-		out.Attr = fuse.Attr{Ino: out.NodeId, Mode: kind, Nlink: 1, Owner: in.Owner}
+		p.makeUp(in, kind, out)
 	}
 	return kind != 0
+}
+
+// makeUp fills in a node that is the caller's own, or a sticky directory would keep it.
+func (p *permits) makeUp(in *fuse.InHeader, kind uint32, out *fuse.EntryOut) {
+	out.NodeId = dentry.MadeUpNode(p.madeUp.Add(1))
+	out.Attr = fuse.Attr{Ino: out.NodeId, Mode: kind, Nlink: 1, Owner: in.Owner}
 }
 
 // grantRemoval reports whether the request is for a permit, and not for a removal.

@@ -127,7 +127,7 @@ Both timers choose between two exact ways. To follow every open file of the farm
 | Hole | Case |
 |---|---|
 | A file that a living node is writing can be renamed, as POSIX demands, and that node may then die. A loss that its mount cannot yet report is not seen elsewhere. | |
-| If a mount dies between a last close and the commit that follows its RELEASE, a whole file is refused. | `closed-empty-file-is-moved` |
+| If a mount dies between a last close and the commit that follows its RELEASE, [about 10 ms later](fewer-calls.md), a whole file is refused. | `closed-empty-file-is-moved` |
 | A directory forgets rows for files that have gone only when it is renamed, or two at each new row. | |
 
 ## The errors after a rejoin

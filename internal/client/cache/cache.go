@@ -33,6 +33,7 @@ type Cache struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	seed    maphash.Seed
+	began   time.Time
 
 	mu       sync.Mutex
 	watches  map[paddock.Partition]*watch
@@ -40,11 +41,14 @@ type Cache struct {
 	keys     int
 	sighted  []uint32 // see sightings.go
 	recalled func(kv.Key) (heeded bool)
+	// gathering has the call that polls to each server may still join.
+	gathering map[string]*sharedCall
 }
 
 // New returns an empty cache. It sends nothing until a key is wanted.
 func New(router *route.Router) *Cache {
 	c := &Cache{router: router, seed: maphash.MakeSeed(), watches: map[paddock.Partition]*watch{}, recalled: func(kv.Key) bool { return true }}
+	c.began, c.gathering = time.Now(), map[string]*sharedCall{}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }

@@ -28,18 +28,33 @@ type shelf struct {
 func (c *Cache) WantShelf(request grant.ShelfRequest) (over <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.fetchFor(request.Dir, func(w *watch) {
+		request.Watch = w.id
+		reply, err := route.Call(w.ctx, c.router, w.partition, grant.FetchShelf, &request)
+		w.endFetch(request.Dir, err, func(f *fetch) { w.keepShelf(f, &request, reply) })
+	})
+}
+
+// fetchFor runs a fetch in the background, unless one for the directory is under way. It needs the lock.
+func (c *Cache) fetchFor(dir paddock.Inode, fetch func(*watch)) (over <-chan struct{}) {
 	c.watchAllIfMany()
-	w := c.watchOn(request.Dir.Partition())
-	if w == nil || w.ctx.Err() != nil || len(w.fetches) >= maxFetches || request.Dir == someKeys {
+	w := c.watchOn(dir.Partition())
+	if w == nil || w.ctx.Err() != nil || len(w.fetches) >= maxFetches || dir == someKeys {
 		none := make(chan struct{})
 		close(none)
 		return none
 	}
-	if w.fetches[request.Dir] == nil {
-		w.beginFetch(request.Dir)
-		c.running.Go(func() { w.fetchShelf(&request) })
+	if w.fetches[dir] == nil {
+		w.beginFetch(dir)
+		c.running.Go(func() {
+			select {
+			case <-w.begun:
+			case <-w.ctx.Done():
+			}
+			fetch(w)
+		})
 	}
-	return w.fetches[request.Dir].over
+	return w.fetches[dir].over
 }
 
 // watchAllIfMany begins the watches together that would otherwise be waited for one by one. Directories
@@ -50,16 +65,6 @@ func (c *Cache) watchAllIfMany() {
 			c.watchOn(paddock.Partition(p))
 		}
 	}
-}
-
-func (w *watch) fetchShelf(request *grant.ShelfRequest) {
-	select {
-	case <-w.begun:
-	case <-w.ctx.Done():
-	}
-	request.Watch = w.id
-	reply, err := route.Call(w.ctx, w.cache.router, w.partition, grant.FetchShelf, request)
-	w.endFetch(request.Dir, err, func(f *fetch) { w.keepShelf(f, request.Dir, reply) })
 }
 
 // find returns k's value and the item that vouches for it, which is nil if there is none.
@@ -85,12 +90,12 @@ func (w *watch) completing(k kv.Key) *item {
 	return nil
 }
 
-// keepShelf keeps the directory's inode, which is granted by itself, and the rest only if the shelf's own key stands.
-func (w *watch) keepShelf(f *fetch, dir paddock.Inode, reply *grant.FetchReply) {
-	own, inode := grant.ShelfKey(dir), schema.InodeKey(dir)
+// keepShelf keeps the directory's inode and counters, which are granted by themselves, and the rest only if the shelf's own key stands.
+func (w *watch) keepShelf(f *fetch, request *grant.ShelfRequest, reply *grant.FetchReply) {
+	own, inode := grant.ShelfKey(request.Dir), schema.InodeKey(request.Dir)
 	stands := false
 	for _, granted := range reply.Granted {
-		if k := kv.Key(granted.Key); k == own || k == inode {
+		if k := kv.Key(granted.Key); k == own || k == inode || request.Times && schema.TableOf(k) != schema.Entries && grant.InodeOf(k) == request.Dir {
 			it, _ := w.keep(f, granted)
 			stands = stands || k == own && it != nil
 		}

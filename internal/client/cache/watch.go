@@ -10,7 +10,6 @@ import (
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/grant"
 	"github.com/paddockfs/paddock/internal/net/route"
-	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -34,9 +33,14 @@ type watch struct {
 	closes time.Time // of the window
 	used   time.Time
 	full   bool
+	// confirms says that the next poll has recalls to confirm. Only run uses it.
+	confirms bool
 
 	shelves map[kv.Key]*shelf
 	wanted  map[kv.Key]grant.Wanted
+	// held has the holding of each inode that is in one.
+	holdings []*holding
+	held     map[paddock.Inode]*holding
 	// begun is closed once the server knows the watch, and keys can be fetched.
 	begun chan struct{}
 	// The fetches that are under way, by the directory whose shelf they are for, or under someKeys.
@@ -49,7 +53,7 @@ func newWatch(c *Cache, p paddock.Partition) *watch {
 	rand.Read(id[:])
 	ctx, cancel := context.WithCancel(c.ctx)
 	return &watch{cache: c, ctx: ctx, cancel: cancel, partition: p, id: grant.WatchID(binary.LittleEndian.Uint64(id[:])), wake: wait.NewBell(),
-		items: map[kv.Key]*item{}, used: time.Now(), shelves: map[kv.Key]*shelf{},
+		items: map[kv.Key]*item{}, used: time.Now(), shelves: map[kv.Key]*shelf{}, held: map[paddock.Inode]*holding{},
 		wanted: map[kv.Key]grant.Wanted{}, begun: make(chan struct{}), fetches: map[paddock.Inode]*fetch{}}
 }
 
@@ -85,18 +89,13 @@ func (w *watch) run() {
 func (w *watch) poll(ctx context.Context, request *grant.PollRequest) bool {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	var sent time.Time
-	var reply *grant.PollReply
-	err := w.cache.router.DoHeld(ctx, w.partition, grant.PollHold, func(ctx context.Context, leader *wire.Client) (err error) {
-		sent = time.Now()
-		reply, err = grant.Poll.Call(ctx, leader, request)
-		return err
-	})
+	reply, sent, err := w.send(ctx, request, w.confirms || len(request.Unwanted) > 0)
 	if err != nil || reply.Lapsed {
 		return false
 	}
+	w.confirms = len(reply.Recalled) > 0
 	dropped, keep := w.heed(reply, sent, request.Stage == grant.Begin)
-	request.Done, request.Unwanted = reply.Position, w.idleShelves()
+	request.Done, request.Unwanted = reply.Position, append(w.idleShelves(), w.idleHoldings()...)
 	return keep && w.cache.takeBack(dropped)
 }
 

@@ -53,6 +53,19 @@ func (c *Call) SetIntent(r *api.SetIntentRequest) error {
 	return nil
 }
 
+// FinishWriting ends the caller's writing of files in partition p, beside another change there.
+func (c *Call) FinishWriting(p paddock.Partition, files []paddock.Inode) error {
+	for i, file := range files {
+		if i >= api.MaxFinished || file.Partition() != p {
+			return syscall.EINVAL
+		}
+		if err := c.SetIntent(&api.SetIntentRequest{Change: api.Change{ID: api.CallID{Epoch: c.Epoch}}, Inode: file}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // BreakIntent is for a row of schema.IntentsOf an epoch that has been fenced.
 func BreakIntent(tx kv.Tx, row kv.Key) {
 	tx.Delete(row)

@@ -6,10 +6,10 @@
 // A change waits until every holder of its keys has confirmed the recall or seen
 // its window close. A window that closes never reopens: both sides forget the watch.
 //
-// So one small call a second keeps any number of keys cached, and a mount that
+// So one small call a second to each server keeps any number of keys cached, and a mount that
 // dies delays only changes to the very keys that it held, for one window at most.
 //
-// The entries of a directory that lies still can be granted together, as a shelf.
+// The entries of a directory that lies still can be granted together, as a shelf. A new one can be granted to its only writer, as a holding.
 //
 // Who holds what is kept in memory. The store has only marks: which watches there
 // are, and which keys are granted to any of them. A new leader assumes that every

@@ -42,10 +42,11 @@ func NewGrantor(server *wire.Server, window time.Duration) *Grantor {
 	g := &Grantor{window: window, ledgers: map[paddock.Partition]*ledger{}, opened: make(chan struct{})}
 	Poll.Handle(server, func(ctx context.Context, r *PollRequest) (*PollReply, error) {
 		if l, _ := g.ledger(r.Partition); l != nil {
-			return l.poll(ctx, r)
+			return l.poll(ctx, r, nil)
 		}
 		return nil, paddock.ErrNotLeader
 	})
+	Polls.Handle(server, g.polls)
 	Fetch.Handle(server, func(ctx context.Context, r *FetchRequest) (*FetchReply, error) {
 		if l, _ := g.ledger(r.Partition); l != nil {
 			return l.fetch(ctx, r)
@@ -58,13 +59,19 @@ func NewGrantor(server *wire.Server, window time.Duration) *Grantor {
 		}
 		return nil, paddock.ErrNotLeader
 	})
+	Hold.Handle(server, func(ctx context.Context, r *HoldRequest) (*HoldReply, error) {
+		if l, _ := g.ledger(r.Dir.Partition()); l != nil {
+			return l.holdDir(ctx, r)
+		}
+		return nil, paddock.ErrNotLeader
+	})
 	return g
 }
 
 // Lead keeps p's grants until ctx ends. Run it for each term of leadership, since no cacheable key changes without it.
 func (g *Grantor) Lead(ctx context.Context, db kv.DB, p paddock.Partition) {
 	l := newLedger(ctx, db, p, g.window)
-	for l.inherit() != nil {
+	for l.inherit() != nil || l.inheritHoldings() != nil {
 		if !l.pause() {
 			return
 		}
@@ -78,6 +85,7 @@ func (g *Grantor) Lead(ctx context.Context, db kv.DB, p paddock.Partition) {
 	g.mu.Unlock()
 
 	for l.pause() {
+		l.tidyHoldings()
 		l.tidy()
 	}
 
@@ -115,7 +123,7 @@ func (g *Grantor) IsWaiting(p paddock.Partition) bool {
 }
 
 // Enter implements kv.Gate. It returns once no mount can still use the keys.
-func (g *Grantor) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key, _ uint64) (leave func(), err error) {
+func (g *Grantor) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key, origin uint64) (leave func(), err error) {
 	cacheable := spoiledBy(keys)
 	if len(cacheable) == 0 {
 		return func() {}, nil
@@ -123,7 +131,7 @@ func (g *Grantor) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key,
 	for {
 		l, opened := g.ledger(p)
 		if l != nil {
-			return l.enter(ctx, cacheable)
+			return l.enterWithHoldings(ctx, cacheable, origin)
 		}
 		select {
 		case <-opened:

@@ -40,8 +40,10 @@ type ledger struct {
 	loans    map[kv.Key]*loan
 	holdings int            // the holders of all loans
 	changing map[kv.Key]int // keys that have passed the gate, or wait at it
+	left     event          // the gate
 	changed  recentKeys
 	restless recentKeys // see distrust
+	dirs     holdings
 	// heirlooms counts the watches that were inherited and still stand.
 	heirlooms int
 	// Marks that may be removed: of keys that had no holder when last seen, and of watches that are over.
@@ -65,7 +67,7 @@ type loan struct {
 
 func newLedger(ctx context.Context, db kv.DB, p paddock.Partition, window time.Duration) *ledger {
 	return &ledger{ctx: ctx, db: db, partition: p, window: window, id: uint64(time.Now().UnixNano()), began: time.Now(),
-		watches: map[WatchID]*watch{}, loans: map[kv.Key]*loan{}, changing: map[kv.Key]int{}, returned: map[kv.Key]struct{}{}}
+		watches: map[WatchID]*watch{}, loans: map[kv.Key]*loan{}, changing: map[kv.Key]int{}, returned: map[kv.Key]struct{}{}, dirs: newHoldings()}
 }
 
 func (l *ledger) pause() bool { return wait.For(l.ctx, tidyPeriod) }

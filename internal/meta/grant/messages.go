@@ -53,6 +53,8 @@ type PollRequest struct {
 	Done Position
 	// Unwanted asks for keys to be recalled. Simply handing them back could cross with a fetch of them.
 	Unwanted []string
+	// Hold, unless it is zero, shortens PollHold.
+	Hold time.Duration
 }
 
 // A PollReply has keys to drop.
@@ -90,6 +92,8 @@ type ShelfRequest struct {
 	Complete bool
 	// StillFor asks for no entries if the directory has changed as lately as this.
 	StillFor time.Duration
+	// Times asks for the directory's counters too, if it lies still, however many entries it has.
+	Times bool
 }
 
 // A FetchReply has the keys that were granted. A recall may overtake it, and then wins.

@@ -451,8 +451,8 @@ func (z *PollReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -468,6 +468,7 @@ func (z *PollRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Unwanted {
 		o = msgp.AppendString(o, z.Unwanted[za0001])
 	}
+	o = msgp.AppendDuration(o, z.Hold)
 	return
 }
 
@@ -571,6 +572,14 @@ func (z *PollRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Hold, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hold")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -589,6 +598,7 @@ func (z *PollRequest) Msgsize() (s int) {
 	for za0001 := range z.Unwanted {
 		s += msgp.StringPrefixSize + len(z.Unwanted[za0001])
 	}
+	s += msgp.DurationSize
 	return
 }
 
@@ -648,8 +658,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ShelfRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Dir.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Dir")
@@ -660,6 +670,7 @@ func (z *ShelfRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.From)
 	o = msgp.AppendBool(o, z.Complete)
 	o = msgp.AppendDuration(o, z.StillFor)
+	o = msgp.AppendBool(o, z.Times)
 	return
 }
 
@@ -724,6 +735,14 @@ func (z *ShelfRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Times, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Times")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -738,7 +757,7 @@ func (z *ShelfRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ShelfRequest) Msgsize() (s int) {
-	s = 1 + z.Dir.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.From) + msgp.BoolSize + msgp.DurationSize
+	s = 1 + z.Dir.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.StringPrefixSize + len(z.From) + msgp.BoolSize + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

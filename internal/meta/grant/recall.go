@@ -19,6 +19,7 @@ func (l *ledger) enter(ctx context.Context, keys []kv.Key) (leave func(), err er
 				delete(l.changing, k)
 			}
 		}
+		l.left.fire()
 	}
 	owed := l.recall(keys)
 	if owed == nil {

@@ -59,7 +59,7 @@ func (l *ledger) fetchShelf(ctx context.Context, r *ShelfRequest) (*FetchReply, 
 		}
 	}
 	lent := l.shelve(ctx, r, found)
-	if _, claimed := lent[CompleteKey(ShelfKey(r.Dir))]; !claimed {
+	if _, claimed := lent[CompleteKey(ShelfKey(r.Dir))]; !claimed || !found.complete {
 		return l.read(lent, nil)
 	}
 	return l.read(lent, func(tx kv.Tx) bool {
@@ -85,6 +85,8 @@ type survey struct {
 	keys []kv.Key
 	// complete says that they include every entry, and that the request asks to be told so.
 	complete bool
+	// times says that the directory lies still, and that the request asks for its counters.
+	times bool
 }
 
 func surveyFor(tx kv.Tx, r *ShelfRequest) (found survey) {
@@ -92,6 +94,7 @@ func surveyFor(tx kv.Tx, r *ShelfRequest) (found survey) {
 		return found
 	}
 	all := schema.Entries.Of(r.Dir)
+	found.times = r.Times
 	rows := schema.Scan[schema.Entry](tx, all, r.Most+1)
 	switch {
 	case len(rows) <= r.Most:
@@ -127,8 +130,10 @@ func (l *ledger) shelve(ctx context.Context, r *ShelfRequest, found survey) lend
 		return nil
 	}
 	lent := make(lending, len(found.keys)+3)
-	if k := schema.InodeKey(r.Dir); l.lendable(k) {
-		l.hold(w, k, lent)
+	for _, k := range keysOfDir(r.Dir) {
+		if (found.times || schema.TableOf(k) == schema.Inodes) && l.lendable(k) {
+			l.hold(w, k, lent)
+		}
 	}
 	if len(found.keys) == 0 && !found.complete || !l.lendable(own) {
 		return lent

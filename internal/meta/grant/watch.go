@@ -1,6 +1,7 @@
 package grant
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -104,7 +105,8 @@ func (l *ledger) find(ctx context.Context, id WatchID) *watch {
 	return nil
 }
 
-func (l *ledger) poll(ctx context.Context, r *PollRequest) (*PollReply, error) {
+// poll holds a quiet one until release at the latest.
+func (l *ledger) poll(ctx context.Context, r *PollRequest, release <-chan struct{}) (*PollReply, error) {
 	received := time.Now()
 	if r.Stage == Begin {
 		if err := l.begin(ctx, r.Watch); err != nil {
@@ -117,7 +119,8 @@ func (l *ledger) poll(ctx context.Context, r *PollRequest) (*PollReply, error) {
 	if quiet := l.acknowledge(ctx, r); quiet != nil {
 		select {
 		case <-quiet:
-		case <-time.After(PollHold):
+		case <-release:
+		case <-time.After(min(cmp.Or(r.Hold, PollHold), PollHold)):
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-l.ctx.Done():

@@ -31,7 +31,7 @@ func beforeSuspension(length time.Duration) time.Time {
 func TestLeaderThatWasSuspendedAsksItsPeersBeforeItExtendsAWindow(t *testing.T) {
 	l := newLedger(t.Context(), deposed{}, 0, 4*time.Second)
 	l.confirmed = beforeSuspension(time.Minute)
-	if reply, err := l.poll(t.Context(), &PollRequest{}); !errors.Is(err, paddock.ErrNotLeader) {
+	if reply, err := l.poll(t.Context(), &PollRequest{}, nil); !errors.Is(err, paddock.ErrNotLeader) {
 		t.Errorf("it answered %+v, %v", reply, err)
 	}
 }
@@ -52,7 +52,7 @@ func TestAHolderMustConfirmAllItsRecallsWithinAWindow(t *testing.T) {
 			}
 			request := &PollRequest{Watch: w.id, Stage: Continue}
 			for began := time.Now(); time.Since(began) < 2*window; time.Sleep(pause) {
-				reply, err := l.poll(t.Context(), request)
+				reply, err := l.poll(t.Context(), request, nil)
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -73,7 +73,7 @@ func TestAChangeWaitsUntilItsRecallIsConfirmedOrTheWatchLapses(t *testing.T) {
 			l.watches[w.id], l.loans["key"] = w, &loan{holders: map[*watch]uint64{w: 0}}
 			go func() {
 				synctest.Wait() // a poll that came before the recall would not be told of it
-				reply, _ := l.poll(t.Context(), &PollRequest{Watch: w.id})
+				reply, _ := l.poll(t.Context(), &PollRequest{Watch: w.id}, nil)
 				if wait.For(t.Context(), delay) {
 					l.acknowledge(t.Context(), &PollRequest{Watch: w.id, Done: reply.Position})
 				}

@@ -1,0 +1,78 @@
+package client
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
+)
+
+// A directory that this mount has made is probably its own to fill. So the first question about it asks for all of it, as a holding
+// (cache/holding.go). Its answers are those that a server would give, and are not lent to the kernel.
+
+// lookUpHeld is a Lookup call, if a holding can answer that.
+func (c *Client) lookUpHeld(who Caller, dir paddock.Inode, name string) (attr *api.Attr, hit bool, err error) {
+	request := &api.LookupRequest{Dir: dir, Name: name}
+	var subdirectory paddock.Inode
+	rule := func(call *namespace.Call) error {
+		child, err := call.Lookup(request)
+		if err != nil {
+			return err
+		}
+		if entry := schema.Get[schema.Entry](call.Tx, schema.EntryKey(dir, name)); entry != nil && entry.Type == syscall.S_IFDIR {
+			subdirectory = child
+		}
+		attr, err = call.GetAttr(&api.InodeRequest{Inode: child, Link: request.Link()})
+		return err
+	}
+	if hit, err = c.fromHolding(who, &request.Caller, dir, rule); !hit && subdirectory != 0 && c.holdIfMade(subdirectory) {
+		hit, err = c.fromHolding(who, &request.Caller, dir, rule)
+	}
+	return attr, hit, err
+}
+
+// statHeld is a GetAttr call, if a holding can answer that.
+func (c *Client) statHeld(request *api.InodeRequest) (attr *api.Attr, hit bool, err error) {
+	hit, err = c.fromHolding(Caller{}, new(api.Caller), request.Inode, func(call *namespace.Call) (err error) {
+		attr, err = call.GetAttr(request)
+		return err
+	})
+	return attr, hit, err
+}
+
+// Holds reports whether a holding has the inode.
+func (c *Client) Holds(inode paddock.Inode) bool { return c.cache.ReadHeld(inode, func(kv.Tx) {}) }
+
+// fromHolding is fromCache for a rule about an inode that may be held.
+func (c *Client) fromHolding(who Caller, sent *api.Caller, inode paddock.Inode, rule func(*namespace.Call) error) (hit bool, err error) {
+	attempt := func() (err error) {
+		if hit = c.cache.ReadHeld(inode, func(tx kv.Tx) { err = rule(&namespace.Call{Tx: tx, Caller: c.countsAs(*sent)}) }); !hit {
+			return nil
+		}
+		return err
+	}
+	if err = as(who, sent, attempt); !hit && c.holdIfMade(inode) {
+		err = as(who, sent, attempt)
+	}
+	if hit {
+		c.metrics.cacheHits.Inc()
+	}
+	return hit, err
+}
+
+// holdIfMade asks once for a directory that is new, and reports whether it has had an answer.
+func (c *Client) holdIfMade(dir paddock.Inode) bool {
+	if c.cache == nil || !c.habits.takeMade(dir) {
+		return false
+	}
+	select {
+	case <-c.cache.Hold(dir):
+		return true
+	case <-time.After(enterPatience):
+		return false
+	}
+}

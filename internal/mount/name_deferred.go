@@ -1,0 +1,56 @@
+package mount
+
+import (
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+)
+
+// The kernel looks a name up before it changes it, and the server looks again in the change's transaction. In a directory
+// that other nodes write too, the first would be a call of its own. For three changes it can be left to the second:
+//
+//	open with O_EXCL   The name is said to be missing. If it is not, the create gives EEXIST.
+//	rename             The target is said to be missing. The server replaces it, or refuses to.
+//	unlink             A file is made up. If the name is missing or a directory's, the server says so.
+//
+// Such an answer has no timeout, so no other call is given it. It can only lead the kernel to ask for the change, or to refuse
+// that for a fault of its own, as on a read-only mount. Whenever /proc does not plainly show one of these calls, the server is asked.
+
+// deferLookUp reports whether it has answered the look-up.
+func (fs *filesystem) deferLookUp(r *request, in *fuse.InHeader, at dentry.Place, out *fuse.EntryOut) (deferred bool, _ error) {
+	if !fs.client.WouldAskBeforeChange(r.inode, at.Name) || fs.nodes.At(at).ID != 0 || fs.nodes.LinkAt(at).File != 0 ||
+		fs.helperOf(r.thread()) != nil || fs.retries.underWay(r.thread()) {
+		return false, nil
+	}
+	dir, cached := fs.client.CachedRecord(r.inode)
+	if !cached {
+		return false, nil
+	}
+	purpose, source := r.asker().PurposeOf(at.Name)
+	if purpose == proc.Unknown || fs.client.May(r.caller, &dir, access.Write|access.Execute) != nil { // a refusal would hide EEXIST or ENOENT
+		return false, nil
+	}
+	switch purpose {
+	case proc.ToUnlink:
+		fs.permits.makeUp(in, syscall.S_IFREG, out)
+		return true, nil
+	case proc.ToBeReplaced:
+		// A sandbox would not be asked about the target, but it is about the source, in the same directory. A second link could be the target.
+		seen := fs.trails.Of(r.thread()).Latest
+		file, _ := fs.acls.recent.Peek(seen.Inode)
+		return seen.At == dentry.Place{Parent: at.Parent, Name: source} && file.Links == 1, syscall.ENOENT
+	}
+	return true, syscall.ENOENT
+}
+
+// noteLeft is for a name that this mount has tried to remove or rename. If the kernel now has no directory there, statDir need not look out for one.
+func (fs *filesystem) noteLeft(dir paddock.Inode, at dentry.Place) {
+	if lendsDirs() && fs.nodes.At(at).ID == 0 {
+		fs.dirLoans.NoteChild(dir, at, true)
+	}
+}
