@@ -91,7 +91,7 @@ const MaxSlots = 128
 // A Caller is the process on whose behalf a call is made.
 type Caller struct {
 	UID, GID uint32
-	// Groups are costly to find, so they are sent only after ErrNeedGroups.
+	// Groups are costly to find, so they are sent only for a while after ErrNeedGroups.
 	Groups    []uint32
 	HasGroups bool
 	// LacksFsetid says that even as root its changes cost a file its setuid and setgid bits.

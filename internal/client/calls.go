@@ -76,6 +76,24 @@ func withGroups(who Caller, sent *api.Caller, attempt func() error) error {
 	return attempt()
 }
 
+// groupsNeededFor is how long a user's calls go with the caller's groups after a server has asked for those.
+// Otherwise each call in a tree that lets its users in by a supplementary group would be made twice.
+const groupsNeededFor = 2 * time.Second
+
+// expectGroups fills in the groups ahead of a call, if they are likely to be needed.
+func (c *Client) expectGroups(who Caller, sent *api.Caller) {
+	if at, asked := c.groupsAsked.Load(who.UID); asked && who.Groups != nil && !sent.HasGroups && time.Since(at.(time.Time)) < groupsNeededFor {
+		sent.Groups, sent.HasGroups = who.Groups(), true
+	}
+}
+
+// noteAnswer is for a server's answer to a call that names its caller.
+func (c *Client) noteAnswer(who Caller, err error) {
+	if errors.Is(err, paddock.ErrNeedGroups) {
+		c.groupsAsked.Store(who.UID, time.Now())
+	}
+}
+
 // ask makes a call that changes nothing. It needs no epoch.
 func ask[Request, Reply any](ctx context.Context, c *Client, p paddock.Partition, m wire.Method[Request, Reply], request *Request) (*Reply, error) {
 	ctx, cancel := c.patiently(ctx)
@@ -89,8 +107,10 @@ func ask[Request, Reply any](ctx context.Context, c *Client, p paddock.Partition
 
 // askAs is ask for a request that names its caller in *sent.
 func askAs[Request, Reply any](ctx context.Context, c *Client, who Caller, p paddock.Partition, m wire.Method[Request, Reply], request *Request, sent *api.Caller) (reply *Reply, err error) {
+	c.expectGroups(who, sent)
 	err = as(who, sent, func() error {
 		reply, err = ask(ctx, c, p, m, request)
+		c.noteAnswer(who, err)
 		return err
 	})
 	return reply, err
@@ -132,6 +152,9 @@ func changeWithin[Request, Reply any, R changeRequest[Request]](ctx context.Cont
 	c.metrics.count(m.Name)
 	header := request.Header()
 	header.Caller.UserNamespace = who.userNamespace() // at once, since a change's refusal may be stored as its answer
+	if m.ID != api.Publish.ID {                       // which the open has allowed
+		c.expectGroups(who, &header.Caller)
+	}
 	var end func(*api.News)
 	if routine, ok := any(request).(api.Routine); ok {
 		header.Busy, end = c.cache.BeginChange(routine.Subject(), header.Finished)
@@ -142,7 +165,7 @@ func changeWithin[Request, Reply any, R changeRequest[Request]](ctx context.Cont
 	err := under.Change(ctx, p, &header.ID, func(ctx context.Context, leader *wire.Client) error {
 		return withGroups(who, &header.Caller, func() error {
 			answer, err := api.AndNews(m).Call(ctx, leader, request)
-			if err == nil {
+			if c.noteAnswer(who, err); err == nil {
 				reply, news = answer.Reply, answer.News
 			} else if paddock.Transient(err) {
 				unsure.Store(true)

@@ -17,6 +17,7 @@ The render load ran at 80 to 120 files a second, so its 900 directories were sti
 | In a shared directory, three look-ups are left to the change that follows, and a create's reply answers the `GETATTR` that ends it | 2.5 look-ups and one `GetAttr` | A create, rename and unlink: 4 look-ups to 1. Render: 13.9 calls to 8.1, with a longer warm-up. |
 | A directory that this mount has removed or renamed no longer makes its parent's checks ask | `GetAttr` of a busy directory | `rm -r` of 442 names: 729 to 164. |
 | A directory that lies still comes with its times | Three `GetAttr` and a fetch for each directory | A cold start of 60 files in 120 directories: 473 calls to 207. |
+| A user's groups are sent for 2 s after a server has asked for them | A second try of every call, where a supplementary group lets the user in | Ten creates: 20 calls to 11. The loads above do not show it, since their user's own group lets it in. |
 | Quiet polls to one server share a call | A poll a second for each partition | 12 partitions on three servers: 12 calls a second to 3. |
 | A file that is open and lies still is granted | A `GetAttr` a second for each | 300 open files, in 5 s: to 0. |
 
