@@ -1,15 +1,21 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 // admissionLife is how long a file is taken to lie outside every full quota, once its partition has said so.
 const admissionLife = time.Second
+
+// maxCallBytes is the most that Linux writes in one call, however much it is given.
+const maxCallBytes = 0x7ffff000
 
 // Usage returns what lies beneath a directory.
 func (c *Client) Usage(ctx context.Context, who Caller, request api.UsageRequest) (*api.UsageReply, error) {
@@ -35,7 +41,7 @@ func (c *Client) Limits(ctx context.Context, inode paddock.Inode) (*api.LimitsRe
 	return ask(ctx, c, paddock.Control, api.Limits, &api.LimitsRequest{Inode: inode})
 }
 
-// checkQuota fails if the part would add to a quota that is full. The servers are asked only while the lease says that some quota is.
+// checkQuota fails if the part's call would add to a quota that is full. The servers are asked only while the lease says that some quota is.
 //
 // Only the first part of a call is refused, and not one that the kernel has put in pages which a map shares.
 // So a refusal takes nothing out of the draft, and a call is accepted whole or not at all.
@@ -50,12 +56,41 @@ func (d *draft) checkQuota(ctx context.Context, part *Part) error {
 	if isAdmitted {
 		return nil
 	}
-	request := &api.AdmitWriteRequest{Inode: f.inode, Offset: part.Offset, Length: uint64(len(part.Data)), Append: part.Append}
-	reply, err := ask(ctx, f.client, f.inode.Partition(), api.AdmitWrite, request)
-	if err == nil {
-		d.noteAdmission(reply.MayBeFull)
+	length := uint64(len(part.Data))
+	if part.Call != nil && part.Call.Length != nil {
+		length = max(length, min(part.Call.Length(), maxCallBytes))
 	}
-	return err
+	spans := []schema.Span{{From: part.Offset, To: part.Offset + length}}
+	if !part.Append {
+		spans = d.unaccepted(spans[0])
+	}
+	for _, span := range spans {
+		request := &api.AdmitWriteRequest{Inode: f.inode, Offset: span.From, Length: span.Length(), Append: part.Append}
+		reply, err := ask(ctx, f.client, f.inode.Partition(), api.AdmitWrite, request)
+		if err != nil {
+			return err
+		}
+		if d.noteAdmission(reply.MayBeFull); !reply.MayBeFull {
+			break
+		}
+	}
+	return nil
+}
+
+// unaccepted returns the parts of a span that the draft has no bytes for. The servers would take the others for holes.
+func (d *draft) unaccepted(span schema.Span) (rest []schema.Span) {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	for _, p := range slices.SortedFunc(slices.Values(d.pieces), func(a, b *piece) int { return cmp.Compare(a.start, b.start) }) {
+		if to := min(p.start, span.To); span.From < to {
+			rest = append(rest, schema.Span{From: span.From, To: to})
+		}
+		span.From = max(span.From, p.end())
+	}
+	if span.From < span.To {
+		rest = append(rest, span)
+	}
+	return rest
 }
 
 func (d *draft) noteAdmission(mayBeFull bool) {

@@ -60,6 +60,8 @@ type Call struct {
 	// Torn, if not nil, reports whether a call that has ended was killed before its last part. The file's writers then fail, as at an interrupted write.
 	// It must not wait.
 	Torn func() bool
+	// Length, if not nil, returns the bytes of all its parts, or 0 if they cannot be seen. It is asked only while the first part is in hand.
+	Length func() uint64
 	// Stepwise marks a copy within the kernel, which lets other calls in between its steps.
 	// One that does come ends it: its next part is refused if it can be taken back, and it returns a short count that is true.
 	Stepwise bool

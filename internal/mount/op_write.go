@@ -45,6 +45,9 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	if part.Append, err = appends(r, call, in.Flags); err == nil {
 		err = fs.checkOffset(r, f, call, &part)
 	}
+	if part.Call != nil {
+		part.Call.Length = lengthOf(r.thread(), call, uint64(r.inode), part.Offset, part.Append)
+	}
 	synced := in.Flags&syscall.O_DSYNC != 0
 	if part.Call != nil && !call.IsCounted() {
 		fs.doubtUnseen(r.asker(), f, call, &part, in.Unique, synced)

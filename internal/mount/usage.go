@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
@@ -61,6 +62,11 @@ func (fs *filesystem) listQuotas(r *request, given, into []byte) error {
 		reply.Quotas = reply.Quotas[:len(reply.Quotas)-1]
 	}
 	return answerIoctl(into, reply)
+}
+
+// lengthOf lets a quota weigh the whole of a long write at its first part.
+func lengthOf(writer proc.Thread, call proc.Call, inode, offset uint64, appends bool) func() uint64 {
+	return func() uint64 { return writer.VectoredWrite(call, inode, offset, appends).Length() }
 }
 
 // applyLimits turns the figures of the whole filesystem into those that hold for one inode.

@@ -46,6 +46,9 @@ Two things were found by reading the store, before they could be measured:
 One wrong guess was landed and then mended. A delete was to give its room back "within a second or so", which seemed harmless. But a program that saves over a file in a full quota first empties it, and its write was then refused for the bytes that it had just freed.
 So a server now hurries the totals and looks again before it refuses (`TestRoomThatIsFreedInAFullQuotaCanBeUsedAtOnce`). That is rationed, or one job that kept trying would keep every partition rolling up.
 
+A tester who had not written the code found two more, both at the mount. A long write was weighed by its first part alone, so one that began among a file's bytes could go on beyond its end (`long-write-meets-a-full-quota`). The mount now reads the call's length from its arguments.
+And bytes that were accepted but not yet published were holes to the server, so they could not be overwritten (`full-quota-lets-a-header-be-filled-in`). The mount now asks only about what its draft lacks.
+
 ## What it costs
 
 | For a plain file | Keys added | Reads | Commits |
@@ -76,6 +79,7 @@ That share grows with the square of the number of partitions, up to the number o
 
 ## What is left
 
+- A long call whose length cannot be seen is still weighed by its first part.
 - The scrubber does not check totals, so one that damage has made wrong stays so until an offline fsck.
 - A store to a map is never refused, so a job that makes a huge sparse file before its quota is full can fill it.
 - Nothing limits what a job puts in the trash, or writes to a deleted file that it still has open.
