@@ -24,6 +24,7 @@ type padding struct {
 
 	cachedReads bool
 	reads       reads
+	input       input
 }
 
 // ExpectCachedReads says that a new descriptor will read through the pages. Until the last reader has gone,
@@ -37,11 +38,11 @@ func (f *File) ExpectCachedReads() {
 	}
 }
 
-// HasCachedReads reports whether ExpectCachedReads is in force.
+// HasCachedReads reports whether ExpectCachedReads is in force, or the same holds of an input for now.
 func (f *File) HasCachedReads() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.padding.cachedReads
+	return f.padding.cachedReads && !f.lends()
 }
 
 // IsReadBy reports whether the thread has begun a read(2) of the pages.
@@ -100,9 +101,9 @@ func (f *File) outlastReaders(ctx context.Context, writer uint32) error {
 	threads, serial, dropped := slices.Sorted(maps.Keys(f.padding.threads)), f.serial, !f.mayHavePages(f.padding.page)
 	ctx, cancel := context.WithTimeout(ctx, f.table.client.Patience())
 	defer cancel()
-	passed := false
+	passed, unheard := false, f.padding.input.unheard != nil
 	f.unlocked(func() {
-		passed = f.table.kernel.AwaitReaders(ctx, f.inode, slices.DeleteFunc(threads, func(thread uint32) bool { return thread == writer }))
+		passed = f.table.kernel.AwaitReaders(ctx, f.inode, slices.DeleteFunc(threads, func(thread uint32) bool { return thread == writer }), unheard)
 	})
 	if !passed {
 		return paddock.ErrUnavailable

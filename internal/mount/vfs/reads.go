@@ -40,6 +40,7 @@ type reads struct {
 type read struct {
 	Read
 	overtaken bool
+	awaitable bool // it was overtaken before anybody could wait for it
 }
 
 // BeginRead is for the request with which a read of pages begins. It returns once no direct write is half done.
@@ -80,7 +81,7 @@ func (f *File) outlastReads(ctx context.Context) (resume func()) {
 	rs, began := &f.padding.reads, time.Now()
 	rs.awaited++
 	inTime := func() bool {
-		return slices.ContainsFunc(slices.Collect(maps.Values(rs.byThread)), func(r *read) bool { return !r.overtaken })
+		return slices.ContainsFunc(slices.Collect(maps.Values(rs.byThread)), func(r *read) bool { return !r.overtaken || r.awaitable })
 	}
 	for inTime() && time.Since(began) < takePatience && ctx.Err() == nil && !f.isLost() && !f.standsIn && !f.miscopied {
 		over := maps.Clone(rs.byThread)
@@ -93,7 +94,7 @@ func (f *File) outlastReads(ctx context.Context) (resume func()) {
 
 func (rs *reads) overtake() {
 	for _, r := range rs.byThread {
-		r.overtaken = true
+		r.overtaken, r.awaitable = true, false
 	}
 }
 
@@ -103,7 +104,8 @@ func (f *File) mendReads(ctx context.Context) (err error) {
 	if f.held == delegation.None || f.isLost() {
 		rs.overtake()
 	}
-	if len(rs.byThread) == 0 && !rs.mending {
+	in := &f.padding.input
+	if len(rs.byThread) == 0 && !rs.mending && !in.dropped {
 		return nil
 	}
 	// The memory of a read may be a map of this very file.
@@ -112,6 +114,12 @@ func (f *File) mendReads(ctx context.Context) (err error) {
 	}
 	rs.mending = true
 	defer func() { rs.mending = false }()
+	if in.dropped = in.dropped || in.unheard != nil && f.isLost(); in.dropped {
+		if err := f.findUnheard(ctx); err != nil {
+			return err
+		}
+	}
+	in.dropped = in.dropped && (f.held == delegation.None || f.isLost())
 	for thread, r := range maps.Clone(rs.byThread) {
 		if !r.overtaken {
 			continue

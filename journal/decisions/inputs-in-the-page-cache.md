@@ -1,0 +1,27 @@
+# Inputs in the page cache
+
+Every `read` was a request, so reading a texture again took 3 to 60 times as long as on MooseFS. The floor is the kernel's own copy, with no request at all.
+
+## What holds the pages
+
+| Option | Outcome |
+|---|---|
+| A stored shared delegation, kept across opens | Not built. It is a commit for each file on each node, so 48,000 at a job's start. A dead reader would hold up a writer for a lease. |
+| **The cache's grant of the file's record, while the file is open** | No call. Every change, and every exclusive delegation, changes that record. A stopped reader held its writer up for 4.0 s. |
+| Anything at all while the file is closed | Not needed. The next open compares the file's state, and only then says `FOPEN_KEEP_CACHE`. |
+
+To package `vfs` the grant is one more shared delegation, so recalls, drops and lapses have no new rules. The one exception: this mount's own `chmod` recalls the grant, and would wait for itself. It takes a stored delegation instead.
+
+## Reads that make no request
+
+- **A stopped mount** must not leave its kernel serving old bytes. With [automatic invalidation](one-state-for-every-read.md), each read checks the attributes' timeout, which ends before the grant does. A map checks nothing, as under any delegation, but the wait for it is now 4 s and not a lease.
+- **A read under way** cannot be waited for, since nobody heard it begin. Once the pages are dropped it must come for a load. Before the first load of new bytes, the mount looks at every thread of the machine, and fills the buffers of those that it finds.
+  That takes about 0.1 s, and only when an input is changed in place while it is open.
+
+`cached-input-is-never-stale` crosses five changes with closed, open and mapped files, from both nodes.
+
+## What was left
+
+- **A reader's `FLUSH`.** It is the only word of a close that ends `fcntl` locks: `fuse_setlk` drops `FL_CLOSE_POSIX`, and `RELEASE` names no owner and comes only at the last close. An open cannot know that no lock will follow, so `FOPEN_NOFLUSH` would keep locks too long.
+- **A first open.** A file is granted only once it has been looked up twice, or lies in a shelf. A descriptor from before stays direct. To ask for the grant of every large file would make each delete wait for its readers.
+- **Logs.** A follower of an input makes each append wait for a recall. So a file must have lain unwritten for 10 s, or have been put in place.
