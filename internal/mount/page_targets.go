@@ -17,7 +17,7 @@ func (fs *filesystem) fillMaps(r *request, offset uint64, data []byte) error {
 		return nil
 	}
 	call, err := fs.callIn(r)
-	if err != nil {
+	if err != nil || r.thread().ReadsIntoPrivateMemory(call) {
 		return err
 	}
 	read, seen := r.thread().Read(call, uint64(r.inode))

@@ -111,24 +111,38 @@ func (search *storerSearch) note(process Thread, maps []sharedMap) {
 	}
 }
 
-// writableMaps returns the shared ones. From Linux 6.11 it asks for just those, which takes a tenth of the time.
+// A mapQuery is the argument of PROCMAP_QUERY, which Linux has from 6.11.
+type mapQuery struct {
+	size, flags, address, from, to, mode, pageBytes, offset, inode uint64
+	major, minor                                                   uint32
+	_                                                              [3]uint64
+}
+
+// The flags of a mapQuery.
+const queryWritable, queryShared, queryOrNext, queryFileBacked = 0x2, 0x8, 0x10, 0x20
+
+func queryMap(maps int, address, flags uint64) (q mapQuery, errno unix.Errno) {
+	const request = 3<<30 | unsafe.Sizeof(q)<<16 | 'f'<<8 | 17
+	q = mapQuery{size: uint64(unsafe.Sizeof(q)), flags: flags, address: address}
+	_, _, errno = unix.Syscall(unix.SYS_IOCTL, uintptr(maps), request, uintptr(unsafe.Pointer(&q)))
+	return q, errno
+}
+
+func (t Thread) openMaps() (int, error) {
+	return unix.Open("/proc/"+strconv.Itoa(int(t))+"/maps", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+}
+
+// writableMaps returns the shared ones. Where it can ask for just those, that takes a tenth of the time.
 func (t Thread) writableMaps() (maps []sharedMap) {
-	const request = 3<<30 | 104<<16 | 'f'<<8 | 17 // PROCMAP_QUERY
-	const writable, shared, orNext, fileBacked = 0x2, 0x8, 0x10, 0x20
-	fd, err := unix.Open("/proc/"+strconv.Itoa(int(t))+"/maps", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	fd, err := t.openMaps()
 	if err != nil {
 		return nil
 	}
 	defer unix.Close(fd)
 	for address := uint64(0); ; {
-		query := struct {
-			size, flags, address, from, to, mode, pageBytes, offset, inode uint64
-			major, minor                                                   uint32
-			_                                                              [3]uint64
-		}{size: 104, flags: writable | shared | orNext | fileBacked, address: address}
-		switch _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), request, uintptr(unsafe.Pointer(&query))); errno {
+		switch q, errno := queryMap(fd, address, queryWritable|queryShared|queryOrNext|queryFileBacked); errno {
 		case 0:
-			maps, address = append(maps, sharedMap{File{unix.Mkdev(query.major, query.minor), query.inode}, query.from, query.to, query.offset}), query.to
+			maps, address = append(maps, sharedMap{File{unix.Mkdev(q.major, q.minor), q.inode}, q.from, q.to, q.offset}), q.to
 		case unix.ENOENT, unix.ESRCH:
 			return maps
 		default:
@@ -141,4 +155,26 @@ func (t Thread) writableMaps() (maps []sharedMap) {
 			return parseSharedMaps([]byte(lines.String()))
 		}
 	}
+}
+
+// ReadsIntoPrivateMemory reports whether the call is seen to be a read with no buffer in a shared map. Its cost does not grow with the number of maps.
+func (t Thread) ReadsIntoPrivateMemory(call Call) bool {
+	buffers := t.readBuffers(call)
+	return buffers != nil && t.unlessDeadlocked(func() []byte {
+		fd, err := t.openMaps()
+		if err != nil {
+			return nil
+		}
+		defer unix.Close(fd)
+		for _, b := range buffers {
+			for at := b.Address; at-b.Address < b.Length; {
+				q, errno := queryMap(fd, at, 0)
+				if errno != 0 || q.mode&queryShared != 0 {
+					return nil
+				}
+				at = q.to
+			}
+		}
+		return []byte{}
+	}) != nil
 }
