@@ -38,7 +38,9 @@ func (d *draft) copyIn(ctx context.Context, part Part) error {
 		if buffer != nil {
 			d.startPiece(&part, buffer)
 		}
-		d.fillTail(&part)
+		if !d.patchTail(&part) {
+			d.fillTail(&part)
+		}
 		wantBytes, oldest := d.nextBuffer(&part)
 		err := d.failure()
 		d.file.mu.Unlock()
@@ -61,6 +63,20 @@ func (d *draft) startPiece(part *Part, buffer []byte) {
 		p.start = max(d.file.attr.Size, d.end)
 	}
 	d.pieces = append(d.pieces, p)
+}
+
+// patchTail takes a whole call that only overwrites bytes of the tail, as one that fills in a length does.
+// That cannot be taken back, so no other part of its call may come before or after it.
+func (d *draft) patchTail(part *Part) (done bool) {
+	tail := d.tail()
+	if tail == nil || tail.appended || tail.mapped || part.Append || part.Mapped || part.Call != nil || d.call != nil || d.callBytes != len(part.Data) {
+		return false
+	}
+	if done = tail.start <= part.Offset && part.Offset+uint64(len(part.Data)) <= tail.end(); done {
+		copy(tail.bytes[part.Offset-tail.start:], part.Data)
+		part.Data = nil
+	}
+	return done
 }
 
 // fillTail moves what it can from the part to the tail, and sends the tail off if it can take no more.
