@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
@@ -45,6 +47,9 @@ func (f *file) fill(ctx context.Context, want *fetch, ahead *readAhead) error {
 	fromMemory := func(i int) bool {
 		id, at := f.chunkOf(&part, i), uint64(i*schema.SumBytes)
 		chunk, kept := f.client.inputs.chunks.Get(id)
+		if !kept && isShared(&want.extent, id) {
+			chunk, kept = f.awaitChunk(ctx, &part, i)
+		}
 		inPart.take(at, chunk)
 		return kept || ahead.use(ctx, f, id, func(chunk []byte) { inPart.take(at, chunk) })
 	}
@@ -66,6 +71,41 @@ func (f *file) fill(ctx context.Context, want *fetch, ahead *readAhead) error {
 		reply.Free()
 	}
 	return err
+}
+
+// isShared reports whether an overwrite has left the extent only a part of the chunk. Other extents may have the rest.
+func isShared(e *schema.Extent, id chunkID) bool {
+	from := e.Piece.Offset + uint64(e.Skip)
+	return id.offset < from || id.offset+uint64(id.length) > from+uint64(e.Length)
+}
+
+// startChunk fetches and keeps one chunk of the part, unless that is under way. The result is nil if it fails.
+func (f *file) startChunk(part *schema.Piece, i int) <-chan singleflight.Result {
+	c, id := f.client, f.chunkOf(part, i)
+	one, _ := part.Covering(uint64(i*schema.SumBytes), uint64(i*schema.SumBytes)+uint64(id.length))
+	return c.inputs.fetching.DoChan(fmt.Sprint(id), func() (any, error) {
+		if chunk, kept := c.inputs.chunks.Get(id); kept {
+			return chunk, nil
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, aheadIdle)
+		defer cancel()
+		reply, err := f.fetchChunks(ctx, one, true)
+		if err != nil {
+			return nil, nil
+		}
+		defer reply.Free()
+		return bytes.Clone(reply.Data), nil
+	})
+}
+
+// awaitChunk keeps quiet about a failure, which the caller's own fetch will meet too.
+func (f *file) awaitChunk(ctx context.Context, part *schema.Piece, i int) (chunk []byte, ok bool) {
+	select {
+	case result := <-f.startChunk(part, i):
+		chunk, ok = result.Val.([]byte)
+	case <-ctx.Done():
+	}
+	return chunk, ok
 }
 
 // take copies what the span wants of bytes that lie at that offset.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"unsafe"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client/cache"
@@ -21,12 +23,14 @@ type inputs struct {
 	maps     *slru.Cache[paddock.Inode, *extentMap]
 	listings *slru.Cache[api.ListRequest, *listingPage]
 	chunks   *slru.Cache[chunkID, []byte]
-	disk     *diskcache.Cache // may be nil; see read_disk.go
+	fetching *singleflight.Group // of the chunks that several extents share
+	disk     *diskcache.Cache    // may be nil; see read_disk.go
 }
 
 func newInputs(limitBytes int64) inputs {
 	return inputs{
 		maps:     slru.New[paddock.Inode, *extentMap](limitBytes / 16 * 2),
+		fetching: new(singleflight.Group),
 		listings: slru.New[api.ListRequest, *listingPage](limitBytes / 16),
 		chunks:   slru.New[chunkID, []byte](limitBytes / 16 * 13),
 	}

@@ -33,6 +33,7 @@ type readAhead struct {
 	depth      uint64 // how far ahead to fetch
 	frontier   uint64 // how far that has been done
 	prefetches []*prefetch
+	shared     chunkID // the latest that startShared has asked for
 	idle       *time.Timer
 }
 
@@ -64,16 +65,16 @@ func (r *readAhead) advance(f *file, offset uint64, length int) {
 		r.prefetches[0].drop(f.client)
 		r.prefetches = r.prefetches[1:]
 	}
-	streams := r.deepen(length)
+	streams := r.deepen()
 	r.frontier = max(r.frontier, offset)
 	f.mu.Lock()
 	w, _ := f.windowAt(r.frontier)
 	size := f.attr.Size
 	f.mu.Unlock()
 	for _, extent := range w.overlapping(r.frontier, r.next+r.depth) {
-		end := extent.End()
+		end := min(extent.End(), r.next+2*r.depth)
 		if !streams {
-			end = min(end, r.next) // the rest of the last chunk comes anyway, and serves the next short read
+			end = min(extent.End(), r.next) // the rest of the last chunk comes anyway, and serves the next short read
 		}
 		if r.frontier >= r.next+r.depth || !r.start(f, &extent, end, !streams || f.keepsStreams(size)) {
 			return
@@ -88,11 +89,11 @@ func (r *readAhead) followsSeek() bool {
 	return r.began > 0
 }
 
-// deepen reports whether the reads are a stream. After a seek the depth follows what they have used, so the next seek wastes little.
-func (r *readAhead) deepen(length int) (streams bool) {
+// deepen reports whether the reads are a stream. The depth follows what they have used, so a reader that stops or seeks wastes little.
+func (r *readAhead) deepen() (streams bool) {
 	switch {
 	case r.began == 0:
-		r.depth = min(4*max(r.depth, uint64(length)), maxAheadBytes)
+		r.depth = min(4*r.next, maxAheadBytes)
 	case r.next > r.began+tileBytes:
 		r.depth = min((r.next-r.began)/2, maxAheadBytes)
 	}
@@ -107,7 +108,7 @@ func (r *readAhead) start(f *file, extent *schema.Extent, end uint64, keep bool)
 		return false
 	}
 	end = min(from+uint64(part.Length)-uint64(skip), extent.End())
-	if part, needed := f.unkept(part); needed {
+	if part, needed := f.unkept(r.startShared(f, extent, part)); needed {
 		p := &prefetch{part: part, end: end, done: make(chan struct{})}
 		if len(r.prefetches) == maxPrefetches || !c.aheadRoom.TryAcquire(p.cost()) {
 			return false
@@ -121,6 +122,37 @@ func (r *readAhead) start(f *file, extent *schema.Extent, end uint64, keep bool)
 	}
 	r.frontier = end
 	return true
+}
+
+// startShared fetches the chunks at the part's ends that other extents may need too, and returns the rest of it.
+func (r *readAhead) startShared(f *file, extent *schema.Extent, part schema.Piece) schema.Piece {
+	first, end := 0, len(part.Sums)
+	start := func(i int) bool {
+		id := f.chunkOf(&part, i)
+		if !isShared(extent, id) {
+			return false
+		}
+		if c := f.client; id != r.shared && c.aheadRoom.TryAcquire(int64(id.length)) {
+			r.shared = id
+			fetched := f.startChunk(&part, i)
+			c.spawn(func() {
+				<-fetched
+				c.aheadRoom.Release(int64(id.length))
+			})
+		}
+		return true
+	}
+	if start(first) {
+		first++
+	}
+	if first < end && start(end-1) {
+		end--
+	}
+	if first == end {
+		return schema.Piece{}
+	}
+	rest, _ := part.Covering(uint64(first*schema.SumBytes), min(uint64(end*schema.SumBytes), uint64(part.Length)))
+	return rest
 }
 
 // fetch keeps quiet about a failure. The read that needs the bytes will meet it too.
