@@ -19,6 +19,18 @@ and returns checksums for each run that is in use. One transaction makes those r
 
 **Arenas are compacted at a sixth,** and only their wasteful runs move. A run is the pieces that share pages, or chunks of a device. With the sixteenth, that makes 1.24.
 
+## Figures
+
+| | Before (`98c292b8`) | After |
+|---|---|---|
+| A repack of 2 to 2.5 GB, 12 block servers on one disk of a quiet 32-core machine | 97 MB/s; two more runs had not ended after 50 s, set-up included | 339 / 308 / 333 MB/s |
+| The slowest 1% at 1,000 files a second, alone and beside repacks, ms | 35 and 41 | 38 and 55 / 32 and 62 / 34 and 131 |
+| Two block servers at 5,000 files a second, deleted after 3 s: the most on disk, GiB | 2.2 / 2.3 / 2.4 | 2.3 / 2.4 / 3.0 |
+| Simulated, at 1 MiB/s a server: a repack among 3 and 24 servers, MB/s | not run | 0.9 to 1.4, and 5.9 to 7.0 |
+
+The host took 28, 19 and 4 s of CPU from the earlier runs, and 55, 2 and 6 from the later. **The aim of 1.1 for the slowest 1% is missed** beside a repack, which never rests. We did not time background compaction.
+Space came back as fast as it was used both before and after, and nothing here changed that path. Each server took about as many pieces as in the farm's run, but no file was kept, and the runs lasted 13 s.
+
 ## Options for overwritten pieces
 
 | | |

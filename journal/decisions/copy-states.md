@@ -59,9 +59,10 @@ None of the rejected ones was built.
 
 ## What is left
 
-1. A start replays the whole journal, and checksums make that longer. We have not timed it for a full disk, where it may alone pass 10 s. The cure is a checkpoint that is loaded an arena at a time.
+1. A start replays the whole journal. That took 1.0 s for each terabyte, and takes 0.6 now that it queues no cell for its padding, and has short cuts for pieces that come in order (`BenchmarkStart`).
+   At 20 TB that is 12 s, so the aim of 10 s is missed. The cure is still a checkpoint that is loaded an arena at a time. It was not built.
 2. A restart reads the record of each of the server's arenas twice, about 37,000 at the farm. That was not timed. A list from the server, compared first, would spare most of them.
 3. The patrol reads what the scrubber also reads. The scrubber could go by the stored checksums, once pieces that lack one are rare.
 4. A server that restarts in the middle of a refill has its copies read again from the first.
 5. The simulation's disks have no inodes, so only the cases show that a copied file is noticed. A device has no such evidence.
-6. A backup still reads every arena's record, and the torture does not yet aim at the steps of healing.
+6. A backup still reads every arena's record.
