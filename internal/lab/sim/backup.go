@@ -127,7 +127,7 @@ func (c *Cluster) restoreTo(to host.Point, acceptLoss bool, unlisted ...string) 
 
 // stormWithBackup takes a backup at some point of the storm. While that is open, old files are deleted, and every
 // other piece is moved. Restore goes back to the backup, and wants those files again, and nothing for the checker to mend.
-func (s *schedule) stormWithBackup(random *rand.Rand) (restore func()) {
+func (s *schedule) stormWithBackup(random *rand.Rand, mix Mix) (restore func()) {
 	x, old := &strike{s, s.fork()}, map[string][]byte{}
 	for i := range 4 {
 		name := fmt.Sprint("backed-up", i)
@@ -139,7 +139,7 @@ func (s *schedule) stormWithBackup(random *rand.Rand) (restore func()) {
 	s.blockDiskLost.Store(true)
 	var storming sync.WaitGroup
 	defer storming.Wait()
-	storming.Go(func() { s.storm(random, Backups) })
+	storming.Go(func() { s.storm(random, mix) })
 	putBack := s.CopyBackup(x.insistOnBackup(),
 		func() {
 			for name := range old {

@@ -34,6 +34,8 @@ const (
 type schedule struct {
 	// removals has, by the name of a block server, when its latest removal was called off.
 	removals sync.Map
+	// caches has each *cache that a strike has written.
+	caches sync.Map
 	*Cluster
 	load *history.Load
 	// Disks are lost only as far as the promises allow.
@@ -64,6 +66,8 @@ const (
 	Rollbacks Mix = "rollbacks"
 	// Backups hurts servers while a backup is taken and copied, and then restores it.
 	Backups Mix = "backups"
+	// Compaction is Features with faults at one step or another of splitting and moving pieces.
+	Compaction Mix = "compaction"
 	// Features adds a show, with some of the trash, ACLs, a backup and small disks.
 	Features Mix = "features"
 )
@@ -79,6 +83,9 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 	shape.Mapped, shape.NotesStay = float64(seed%3)/4, seed%5 < 2
 	var show *show
 	switch mix {
+	case Compaction:
+		show, shape.Block = drawShow(random, &shape), max(shape.Block, 3)
+		t.Logf("{keep:%v ACL:%t backup:%t}", show.keep, show.hasACL, show.hasBackup)
 	case Features:
 		if show, mix = drawShow(random, &shape), Anything; show.hasBackup {
 			mix = Backups
@@ -108,13 +115,14 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 			if show != nil {
 				defer show.run()()
 			}
-			if mix == Backups {
-				restore = s.stormWithBackup(random)
+			if mix == Backups || show != nil && show.hasBackup {
+				restore = s.stormWithBackup(random, mix)
 			} else {
 				s.storm(random, mix)
 			}
 		})
 		c.AwaitHealth()
+		s.judgeCaches()
 		restore()
 		if show != nil {
 			show.judge(cmp.Or(s.backedUpAt, time.Now()))
@@ -205,6 +213,9 @@ func (mix Mix) draw(random *rand.Rand) (kinds []func(*strike), count int) {
 		hurt := func(x *strike) { x.hurt(x.anyBlock().Node) }
 		return []func(*strike){hurt, (*strike).interruptHealing, (*strike).interruptHealing, (*strike).interruptHealing,
 			pick(random, (*strike).rot, (*strike).loseBlockDisk), pick(random, (*strike).removeBlockServer, (*strike).moveCopies)}, 6 + random.IntN(5)
+	case Compaction:
+		return []func(*strike){(*strike).interruptMoves, (*strike).interruptMoves, (*strike).interruptMoves, (*strike).interruptHealing,
+			pick(random, (*strike).rot, (*strike).loseBlockDisk), pick(random, (*strike).scrub, (*strike).moveCopies)}, 6 + random.IntN(5)
 	case Rebuilds:
 		hurt := func(x *strike) { x.hurt(x.anyBlock().Node) }
 		return []func(*strike){hurt, hurt, (*strike).removeBlockServer, pick(random, (*strike).rot, (*strike).loseBlockDisk),
