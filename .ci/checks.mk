@@ -80,6 +80,7 @@ bin/sim.test: always
 # Half of the general schedules are the same every time, and half are new. A failure leaves its log and history in out/sim.
 SCHEDULES ?= 1000
 SIM_FLAGS = -sim.mix $* -sim.count 250
+sim/compaction: SIM_FLAGS = -sim.mix compaction -sim.seed 1 -sim.count 60
 sim/fixed: SIM_FLAGS = -sim.seed 1 -sim.count $$(($(SCHEDULES) / 2))
 sim/fresh: SIM_FLAGS = -sim.seed 0 -sim.count $$(($(SCHEDULES) / 2))
 sim/%: $(call unless_built,bin/sim.test)
