@@ -19,6 +19,7 @@ var forMounts = strings.Fields(`
 	Join Renew Hail Leave Held TakeArena Seal Locate Space ReportDamage
 	Lookup GetAttr Open Extents List Beneath Make Link Remove Rename SetAttr Publish Allocate Reserved HasRoom SetIntent SetRunning
 	GetXattr ListXattrs SetXattr SetLock TestLock Clock Delegate Claim Recalls SetTrash ListTrash Restore Purge
+	Usage SetQuota ListQuotas AdmitWrite Limits
 	grant.Poll grant.Polls grant.Fetch grant.FetchShelf grant.Hold
 	block.Write block.Read block.Waive`)
 

@@ -11,10 +11,6 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
-func init() {
-	forMounts = append(forMounts, "Usage", "SetQuota", "ListQuotas", "AdmitWrite", "Limits")
-}
-
 func TestAQuotaIsSetOnlyByRootUnderItsOwnEpochAndWithinRange(t *testing.T) {
 	onFarm(t, func(f *farm) {
 		m, other := f.mount("node"), f.mount("other")
