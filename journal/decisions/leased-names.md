@@ -47,6 +47,13 @@ A small FUSE program showed that a synchronous `INIT` does not help. Mounting a 
 
 ## What it gains
 
+The main job, as a member of a group, with 32 mounts on a quiet 32-core machine. These are three runs of each in turn, of `SYSTEMS=Paddock LOADS=render ROUNDS=1 TEXTURES=256MiB compare/run`.
+
+| | Files a second | Slowest 1%, ms | Stolen processor time, s |
+|---|---|---|---|
+| Before (`97d6e3cb`) | 1,001, 1,165, 1,234 | 191, 166, 157 | 1.0, 5.3, 0.8 |
+| Leases (`e2c64d8b`) | 1,751, 1,784, 1,895 | 110, 110, 101 | 1.9, 1.0, 0.7 |
+
 FUSE requests on one mount of Linux 7.3, from its trace, in one run of 5 s each. Files were offered at 100 a second, and job starts at 10. The machine was busy, so only counts are given.
 Before, the mount fell behind, so those counts are divided by the files that it did make, and are rough.
 
@@ -68,10 +75,12 @@ The aim of 27 is missed. Of the 65, 14 are the top directory's ACL, about 15 are
 ## How it was tested
 
 Without the wait in `passLeases`, `leased-names-go-at-once` fails, and so does the torture, whose recorded load uses leased names while mounts are paused and killed.
+On emulated Linux 6.1 that case has held, and on an overloaded machine has also run out of time, so CI runs a shorter one there.
 We first counted a reply as taken only when its caller looked up another name, or was outside FUSE. A caller that went straight into the wait for a lock then held up its directory (`leased-name-goes-beside-a-lock-waiter`).
 
 ## Next
 
+- A directory in which an input is replaced every few seconds is never lent, which is about 200 of a job start's 770 requests.
 - A directory that is being written to costs a request for its attributes, and one for its ACL, at each of about seven checks a file. A stat sends the same request, so only a delegation of the directory can lend those.
 - A file's ACL is asked for at each open. The kernel cannot be let keep it, since `fgetxattr` would show it while the mount is stopped.
 - Leases and loans last 2 s. At 50 files a second a mount renews about six names for each file. Longer ones need a longer window.
