@@ -26,6 +26,7 @@ and returns checksums for each run that is in use. One transaction makes those r
 | A repack of 2 to 2.5 GB, 12 block servers on one disk of a quiet 32-core machine | 97 MB/s; two more runs had not ended after 50 s, set-up included | 339 / 308 / 333 MB/s |
 | The slowest 1% at 1,000 files a second, alone and beside repacks, ms | 35 and 41 | 38 and 55 / 32 and 62 / 34 and 131 |
 | Two block servers at 5,000 files a second, deleted after 3 s: the most on disk, GiB | 2.2 / 2.3 / 2.4 | 2.3 / 2.4 / 3.0 |
+| A drain of 600 MiB with a limit of 4 MiB/s: its disk is read at | 43 MiB/s (at `0d7faa3`) | 4 MiB/s |
 | Simulated, at 1 MiB/s a server: a repack among 3 and 24 servers, MB/s | not run | 0.9 to 1.4, and 5.9 to 7.0 |
 
 The host took 28, 19 and 4 s of CPU from the earlier runs, and 55, 2 and 6 from the later. **The aim of 1.1 for the slowest 1% is missed** beside a repack, which never rests. We did not time background compaction.
@@ -59,3 +60,16 @@ None of those was built.
 - On a device that fills with files which die at random, compaction writes up to six bytes for each that it frees, where it wrote two.
 - Compaction shares `--rebuild-rate` with rebuilds.
 - A piece that an earlier release left partly overwritten is split only when it is next overwritten, or compaction meets it, as in `paddock scrub --repack`.
+
+## The metadata disk under churn
+
+What grew in the ten-minute soak was the Raft log: 121 MiB of it after three minutes, beside a state of under 1 MiB. It is cut only at half of `--memory`, which a slow load takes long to reach.
+With `--memory 32MiB` a disk stayed at 15 to 19 MiB through ten minutes and 40,000 deletes. We changed nothing, since a shorter log sends a server that was down to a snapshot sooner. We did not run an hour at the default.
+
+## What is left
+
+1. The slowest 1% beside background compaction, a drain, a restart or the scrubber has not been timed.
+2. A run of the farm with files that are kept, on small disks.
+3. In one torture, with drains and older metadata disks on a machine whose load was over 200, the cluster took 59 s to be whole. We did not find why.
+4. A compactor does not hear a request to seal, so a proof of its arena can wait 30 s.
+5. A day's terabyte of orphans, and an attempt by somebody else to lose data through all this.

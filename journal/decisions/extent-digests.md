@@ -13,7 +13,9 @@ A sweep reads that counter and the arena's reverse map from one snapshot, and th
 The scan is left for one job, which is to recount a partition's digests. It takes one snapshot and adds the differences, so writers go on. It runs after an upgrade, after a repair, and once for each new difference.
 
 Among 36,000 and 360,000 files of a studio's sizes, a death read no extent, and was swept in 1.9 s at both. The metadata servers used 0.3 and 0.8 CPU-s meanwhile, of which 0.2 and 0.3 is idling.
-That is one run each on a busy machine, and we did not find what else grew. We did not run 2 and 20 million files.
+Among 0.36 and 3.6 million tiny files they used 0.9 and 2.3 CPU-s, with one call for each partition at both. **So the aim of 1.5 times is not shown in CPU.**
+Eight deaths at once cost no more than one, 0.7 and 2.3, so what grew is probably other work, such as the comparison of replicas. We did not profile it.
+That is one run each on a busy machine. We did not run 2 and 20 million files.
 
 ## Options
 
