@@ -20,8 +20,20 @@ To package `vfs` the grant is one more shared delegation, so recalls, drops and 
 
 `cached-input-is-never-stale` crosses five changes with closed, open and mapped files, from both nodes.
 
+## What it gains
+
+One run each on a very busy machine, reading a file of 32 MiB again from Python, with every byte checked. It has not been timed against MooseFS, nor in the main job.
+
+| Seconds | Before | After | A local file |
+|---|---|---|---|
+| By 4 KiB | 2.20 | 0.017 | 0.019 |
+| 5,000 tiles of 16 KiB | 1.44 | 0.028 | 0.032 |
+| By 1 MiB | 0.082 | 0.036 | 0.044 |
+
+On an emulated Linux 6.1, `overtaken-read-of-an-input-sees-one-state` ran out of time once and held once. We kept no log of the first run.
+
 ## What was left
 
 - **A reader's `FLUSH`.** It is the only word of a close that ends `fcntl` locks: `fuse_setlk` drops `FL_CLOSE_POSIX`, and `RELEASE` names no owner and comes only at the last close. An open cannot know that no lock will follow, so `FOPEN_NOFLUSH` would keep locks too long.
-- **A first open.** A file is granted only once it has been looked up twice, or lies in a shelf. A descriptor from before stays direct. To ask for the grant of every large file would make each delete wait for its readers.
+- **A first open.** A descriptor that is opened before its file's record is granted stays direct. So a texture that is opened once gains nothing, unless it lies in a shelf.
 - **Logs.** A follower of an input makes each append wait for a recall. So a file must have lain unwritten for 10 s, or have been put in place.

@@ -55,6 +55,8 @@ The kernel makes no request for the sending, the `mmap`, the pin or the landing.
 | Skip the search while `/proc/vmstat` counts no pins | Not built. The counts lag by processor, and FUSE's reads are not counted on 6.1. |
 | **Search at each write-back** | The case fails its sync. Unlike our first form, it reads only writable shared maps (`PROCMAP_QUERY`, from Linux 6.11), and write-backs that come together share it. |
 
+A search takes 3 to 4 ms with 270 processes. A drop writes pages back one by one, so a stopping mount then lost stores (`sigterm-publishes-mapped-stores`). The mount's own drops now write them back together first.
+
 ## A read-only map beside an `O_RDWR` descriptor
 
 A node that loaded a page while any `O_RDWR` descriptor was open told the servers of a storable map, so its death failed the others' `fsync`. To go by the descriptor of the load would be wrong:
