@@ -32,6 +32,12 @@ One run each on a very busy machine, reading a file of 32 MiB again from Python,
 
 On an emulated Linux 6.1, `overtaken-read-of-an-input-sees-one-state` ran out of time once and held once. We kept no log of the first run.
 
+## What it costs
+
+**It widens a wrong answer.** A map checks nothing, and on new kernels nor does a splice. So a stopped mount's kernel always served old pages once its delegation was gone. For an input that now takes a pause of 4 s, and took a lease (`stopped-mount-sends-no-old-input`).
+
+The way back to a lease is the stored delegation, kept unlent between opens: the holder already gives back such a one at a recall. It needs a bound, and a release when idle. It would cost a commit for each file on each node, and a dead reader would hold up a writer for a lease. It has not been built.
+
 ## What was left
 
 - **A reader's `FLUSH`.** It is the only word of a close that ends `fcntl` locks: `fuse_setlk` drops `FL_CLOSE_POSIX`, and `RELEASE` names no owner and comes only at the last close. An open cannot know that no lock will follow, so `FOPEN_NOFLUSH` would keep locks too long.
