@@ -25,7 +25,7 @@ const recentFiles = 4096
 //
 // The kernel asks for a node's ACL when it checks anyone but the owner. It keeps that until it next asks for the attributes, or has a notice.
 // So a check goes by no older ACL than the attributes, if modes.noteACLs has seen those. But fgetxattr(2) never asks for them.
-// So the kernel is let keep only the ACL of a directory that is not open: that it has none, or the one that it has while it is lent.
+// So the kernel is let keep only that a directory which is not open has none.
 type acls struct {
 	// root has what the kernel was last given for the root.
 	root atomic.Pointer[api.Attr]
@@ -79,7 +79,7 @@ func (fs *filesystem) getACL(r *request, in *fuse.InHeader, name string) ([]byte
 	}
 	fs.acls.modes.noteACLs(in.NodeId, &attr)
 	list, err := namespace.ACLXattr(&attr, name)
-	kept := attr.IsDir() && !fs.listings.isOpen(r.inode) && (err != nil || name == acl.AccessName && fs.keepsACL(in.NodeId, &attr))
+	kept := attr.IsDir() && !fs.listings.isOpen(r.inode) && err != nil
 	if err != nil && name == acl.AccessName && fs.acls.modes.of(in.NodeId).hadACL && r.asker().Stack().ChecksPermission() {
 		list, err, kept = []byte(acl.OfMode(attr.Mode)), nil, false // the check may have begun with the mode that went with the ACL
 	}
@@ -91,33 +91,6 @@ func (fs *filesystem) getACL(r *request, in *fuse.InHeader, name string) ([]byte
 		fs.forgetAttributes(r.ctx, in.NodeId)
 	}
 	return list, err
-}
-
-// keepsACL reports whether a directory is lent with these ACLs. If so, the kernel is made to drop them when it no longer is.
-func (fs *filesystem) keepsACL(node uint64, dir *api.Attr) bool {
-	if loan := fs.dirLoans.Of(dir.Inode, node); !time.Now().Before(loan.Until) || aclsOf(&loan.Attr) != aclsOf(dir) {
-		return false
-	}
-	fs.acls.modes.update(node, func(h *heldMode) {
-		if !h.dropping {
-			h.dropping = true
-			go fs.dropACLAfterLoan(node, dir.Inode)
-		}
-	})
-	return true
-}
-
-// dropACLAfterLoan acts while the loan's grants still hold.
-func (fs *filesystem) dropACLAfterLoan(node uint64, dir paddock.Inode) {
-	for {
-		left := time.Until(fs.dirLoans.Of(dir, node).Until.Add(cache.Slack / 2))
-		if left <= 0 {
-			break
-		}
-		time.Sleep(left)
-	}
-	fs.acls.modes.update(node, func(h *heldMode) { h.dropping = false })
-	fs.device.ForgetAttributes(node)
 }
 
 // forgetAttributes has the kernel give the request's reply to its caller, and keep nothing of it.

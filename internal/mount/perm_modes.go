@@ -36,10 +36,9 @@ type heldMode struct {
 	last             ownedMode
 	changes, settled uint32
 	hadACL           bool
-	// acls are the only ones that the kernel can be keeping for a directory. dropping says that a timer will drop them.
-	acls     [2]string
-	dropping bool
-	lookups  uint64
+	// acls are the only ones that the kernel can be keeping for a directory.
+	acls    [2]string
+	lookups uint64
 	// settling is closed when the visitor that is at work, if any, has ended.
 	settling chan struct{}
 }

@@ -36,9 +36,11 @@ One process of the trial once stopped answering, and its log was lost. None of t
 
 ## ACLs
 
-Anybody but the owner has the kernel ask for an ACL at each check. A lent directory's ACL is now kept, so a tree beneath a default ACL costs what one of mode 2770 does.
+Anybody but the owner has the kernel ask for an ACL at each check. `c0d91f9a` let it keep a lent directory's, and a file beneath a default ACL then took 65 requests, as in a tree of mode 2770.
+**That gave an old answer, so the commit that added `bound-directory-shows-a-changed-acl` took it out.** A kept ACL never expires, and `getxattr` of a directory that is reached with no check, as the top of a bind mount is, showed it while the mount was stopped.
+No check of permissions used it. Such a file now takes about 280 requests.
 
-That leaves one old answer. While the mount is stopped or dead, `getxattr` of a directory that is reached with no check, as the top of a bind mount is, shows the ACL that the kernel kept. It already did so for a directory that had none. Without `keepsACL` it would not, and each step beneath an ACL would cost two requests.
+The kernel has long been let keep that a directory has no ACL, which has the same fault (`bound-directory-shows-a-first-acl`, still open). To end that would cost everybody but the owner a request at each step.
 
 A check of a file that has no ACL is answered with `EAGAIN`, which the kernel takes for "go by the mode" and does not keep. The notice that did that job also voided the file's attributes. It trades one request for one look in `/proc` at each open.
 
@@ -61,7 +63,7 @@ Before, the mount fell behind, so those counts are divided by the files that it 
 |---|---|---|
 | A file, as root | 150 | 38 |
 | A file, as a member of a group, in trees of mode 2770 | 280 | 65 |
-| A file, beneath a default ACL | 370 | 65 |
+| A file, beneath a default ACL | 370 | 280 |
 | A job start, as that member | 3,300 | 770 |
 
 The aim of 27 is missed. Of the 65, 14 are the top directory's ACL, about 15 are checks of directories that are being written to, 4 are files' ACLs, about 5 renew leases, and 13 open, read and close.
