@@ -307,6 +307,17 @@ This covers the changes that only their author had read.
 It also demands that the second serves once the first has been retired, and that the first then does not. Samba keeps exclusive opens in its own database, and passes them to a filesystem only through a module for that one
 (`kernel share modes` in `smb.conf(5)`), so Paddock is never told. A lock in place of the link was rejected: a fence would free it while the first gateway's clients still had their opens.
 
+### Changes that came with hedges and the fair queue
+
+Nobody but their author has read these.
+
+| Test | Change |
+|---|---|
+| `TestWriterKeepsItsArenaIfLeavingWouldNotHelp`, "a hiccup" | It demanded that no arena be taken, which hedging contradicts. `TestAHiccupHoldsUpNoFileAndCostsOneArena` is **looser** by one arena, and stricter in that no file may wait and fsck must be clean. The other half is unchanged, under a new name. |
+| `TestCallsBeyondTheRationTakeTurns…` | Its queue is gone. Six tests in `wire/ration_test.go` hold the new one to its order, shares and limits, and to sparing other methods and servers. |
+| Every test of the simulation | It begins once the block servers have registered, as well as the mounts. One test relied on that order, and failed 13 times in 40 when mounts stopped polling. |
+| The simulation's and the torture's seeds | Each has two more kinds of fault, so a seed draws other faults than it did. |
+
 ## Failures of format 6 that are not explained
 
 All were on a busy machine, and each case held when it was run again with less beside it. Load is the likely cause, and was not proved.
