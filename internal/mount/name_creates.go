@@ -17,6 +17,7 @@ import (
 
 // create makes a file. It opens one that has the name already only if the kernel may have no try left.
 func (fs *filesystem) create(r *request, name string, mode uint32, flags int, first bool) (*client.Handle, error) {
+	fs.noteAdmitted(r, false)
 	maker := r.caller
 	maker.OnlyAdds = true
 	for {

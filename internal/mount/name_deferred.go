@@ -18,8 +18,23 @@ import (
 //	rename             The target is said to be missing. The server replaces it, or refuses to.
 //	unlink             A file is made up. If the name is missing or a directory's, the server says so.
 //
-// Such an answer has no timeout, so no other call is given it. It can only lead the kernel to ask for the change, or to refuse
-// that for a fault of its own, as on a read-only mount. Whenever /proc does not plainly show one of these calls, the server is asked.
+// Such an answer has no timeout, so no other call is given it. It can only lead the kernel to ask for the change, or to refuse that.
+// A sandbox or a read-only mount would then hide EEXIST or ENOENT, so the process must have got such a change through in this directory before.
+// Whenever /proc does not plainly show one of these calls, the server is asked.
+
+// An admitted is a process that the kernel has let create, or unlink, in a directory.
+type admitted struct {
+	process proc.Thread
+	dir     paddock.Inode
+	unlinks bool
+}
+
+// noteAdmitted is for a request to create or unlink a file.
+func (fs *filesystem) noteAdmitted(r *request, unlinks bool) {
+	if !fs.client.Holds(r.inode) {
+		fs.retries.admitted.Add(admitted{r.asker().Process(), r.inode, unlinks}, struct{}{})
+	}
+}
 
 // deferLookUp reports whether it has answered the look-up.
 func (fs *filesystem) deferLookUp(r *request, in *fuse.InHeader, at dentry.Place, out *fuse.EntryOut) (deferred bool, _ error) {
@@ -32,7 +47,8 @@ func (fs *filesystem) deferLookUp(r *request, in *fuse.InHeader, at dentry.Place
 		return false, nil
 	}
 	purpose, source := r.asker().PurposeOf(at.Name)
-	if purpose == proc.Unknown || fs.client.May(r.caller, &dir, access.Write|access.Execute) != nil { // a refusal would hide EEXIST or ENOENT
+	if purpose == proc.Unknown || !fs.retries.admitted.Contains(admitted{r.asker().Process(), r.inode, purpose == proc.ToUnlink}) ||
+		fs.client.May(r.caller, &dir, access.Write|access.Execute) != nil { // a refusal would hide EEXIST or ENOENT
 		return false, nil
 	}
 	switch purpose {

@@ -47,6 +47,8 @@ type retries struct {
 	emptying *lru.Cache[proc.Thread, schema.Link]
 	// made has the file that each thread has just created, until it first asks for its attributes.
 	made *lru.Cache[proc.Thread, paddock.Inode]
+	// admitted is for name_deferred.go.
+	admitted *lru.Cache[admitted, struct{}]
 }
 
 type retry struct {
@@ -59,7 +61,8 @@ func newRetries() retries {
 	threads, _ := lru.New[proc.Thread, retry](watchedRetries) // fails only for a size below 1
 	emptying, _ := lru.New[proc.Thread, schema.Link](watchedRetries)
 	made, _ := lru.New[proc.Thread, paddock.Inode](watchedRetries)
-	return retries{threads, emptying, made}
+	changers, _ := lru.New[admitted, struct{}](watchedRetries)
+	return retries{threads, emptying, made, changers}
 }
 
 // spend is for a thread that is given ESTALE.

@@ -21,6 +21,9 @@ The render load ran at 80 to 120 files a second, so its 900 directories were sti
 | Quiet polls to one server share a call | A poll a second for each partition | 12 partitions on three servers: 12 calls a second to 3. |
 | A file that is open and lies still is granted | A `GetAttr` a second for each | 300 open files, in 5 s: to 0. |
 
+On 32 cores with 32 mounts, `ea3fc305` and `fa9d88c4` ran the main job in turn for 8 s each: 1,429, 1,408 and 1,747 files a second before, and 1,471, 1,827 and 1,879 after.
+The host stole 13 to 62 s of processor time in each run. The two quietest runs differ by 8%, so that is the gain to believe. No step was timed by itself, and the last two commits not at all.
+
 ## Holdings
 
 The holder's own changes must not recall its keys, or each would wait for a round trip and empty the cache.
@@ -47,13 +50,14 @@ The trial's `guess` answered from what the mount had last seen, and gave wrong a
 
 - An `O_CREAT` without `O_EXCL` still asks. If a sandbox forbade the create, the open of an existing file would fail, and a file that exists would spend the kernel's one retry.
 - A rename's source still asks. Its node moves to the target, so it must be the true one.
+- A process's first create, and first unlink, in a directory still ask. At first they did not, and an independent test found that Landlock then failed `rm -f` of a missing name.
 - A name that the kernel has already still asks, since another answer would detach what is mounted on it.
 
 ## What it costs
 
 - Another mount's first change in a directory within 10 s of its maker's last costs a recall, or up to 4 s if the maker has died. Readers never wait.
 - A holding costs one commit, and each change in it one more read at the server.
-- A look-up that is left to its change reads the caller's call and its stack. An exclusive create of a name that is taken, on a read-only bind mount, gives `EROFS` and not `EEXIST`.
+- A look-up that is left to its change reads the caller's call and its stack. A process that enters a sandbox after its first change, or then comes through a read-only bind mount, can get that refusal in place of `EEXIST` or `ENOENT`.
 - A mount that dies within 10 ms and a commit of a last close leaves that file refused.
 - A file that is open on a dead node, and has lain still for 2 s, holds up its next writer for 4 s at most.
 
