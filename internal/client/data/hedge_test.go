@@ -116,9 +116,8 @@ func TestWritesAreNotHedgedWhenEveryServerIsSlow(t *testing.T) {
 	withFleet(t, func(t *testing.T, f *fleet) {
 		writer := newWriter(t, f.net)
 		f.store(t, writer)
-		for _, slowness := range f.slowness {
-			slowness.Store(int64(100 * time.Millisecond))
-		}
+		f.slowness["a"].Store(int64(100 * time.Millisecond))
+		f.slowness["b"].Store(int64(200 * time.Millisecond))
 		for range 50 {
 			f.store(t, writer)
 		}

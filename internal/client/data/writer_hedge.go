@@ -32,6 +32,10 @@ type hedge struct {
 
 	mu    sync.Mutex
 	timer *time.Timer
+	sent  time.Time
+	delay time.Duration // after sent, before which there is no second try
+	// allWereLate says that no copy had answered when the timer last fired.
+	allWereLate bool
 	// calls are those of the first try. The ones before awaited have been answered.
 	calls   []wire.Pending[block.Credit]
 	addrs   []string
@@ -56,12 +60,12 @@ func (h *hedge) watch(addrs []string, calls []wire.Pending[block.Credit]) {
 		return
 	}
 	h.w.mu.Lock()
-	delay := max(lateFactor*h.w.usual, minWriteHedgeDelay)
+	h.delay = lateFactor * h.w.usual
 	h.w.mu.Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.addrs, h.calls = addrs, calls
-	h.timer = time.AfterFunc(delay, func() {
+	h.addrs, h.calls, h.sent = addrs, calls, time.Now()
+	h.timer = time.AfterFunc(minWriteHedgeDelay, func() {
 		if again := h.consider(); again != nil {
 			h.run(again)
 		}
@@ -84,7 +88,16 @@ func (h *hedge) consider() *block.WriteRequest {
 		return nil
 	}
 	if h.awaited == 0 && !slices.ContainsFunc(h.calls[1:], wire.Pending[block.Credit].IsAnswered) {
-		h.timer.Reset(minWriteHedgeDelay) // so far it is no one server's fault
+		h.allWereLate = true // so far it is no one server's fault
+		h.timer.Reset(minWriteHedgeDelay)
+		return nil
+	}
+	took := time.Since(h.sent)
+	if h.allWereLate {
+		h.allWereLate, h.delay = false, max(h.delay, lateFactor*took) // the rest are late only beside the first
+	}
+	if took < h.delay {
+		h.timer.Reset(h.delay - took)
 		return nil
 	}
 	if h.late = h.addrs[h.awaited]; !h.w.leaveLateServer(h.tenure, h.late) {
