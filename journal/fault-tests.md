@@ -309,7 +309,7 @@ It also demands that the second serves once the first has been retired, and that
 
 ### Changes that came with hedges and the fair queue
 
-Nobody but their author has read these.
+[The fourth reading](#the-fourth-reading) covers the first three.
 
 | Test | Change |
 |---|---|
@@ -317,6 +317,48 @@ Nobody but their author has read these.
 | `TestCallsBeyondTheRationTakeTurns…` | Its queue is gone. Six tests in `wire/ration_test.go` hold the new one to its order, shares and limits, and to sparing other methods and servers. |
 | Every test of the simulation | It begins once the block servers have registered, as well as the mounts. One test relied on that order, and failed 13 times in 40 when mounts stopped polling. |
 | The simulation's and the torture's seeds | Each has two more kinds of fault, so a seed draws other faults than it did. |
+
+### The fourth reading
+
+Somebody who wrote none of it read the changes from `98c292b` to `ad4eec91`. Only the salvage below was run.
+
+**Four proofs.** The first two were checked against Linux 6.1 and 6.12. Each shows that two runs look alike, which is less than that nothing can be done.
+
+| Proof | Finding |
+|---|---|
+| [A seek to where the kernel left the offset](decisions/killed-writes.md#a-seek-to-where-the-kernel-left-the-offset) | **It rules out a cure, but not an error.** `SEEK_SET` and `SEEK_CUR` make no request, so no error reaches the seek. But the misplaced write does reach the mount, which could refuse it, at the price of refusing innocent ones. The manual's advice to wait for the killed process does not help if the two share a table of descriptors, as in the case. |
+| [A write whose length cannot be seen](decisions/killed-writes.md#a-write-whose-length-cannot-be-seen) | **It rules out a cure, but not an error.** `fuse_perform_write` and `fuse_direct_io` do stop without a request if the buffer cannot be paged in. The mount could refuse every unseen write that may go on, at the price of ordinary ones. `execve` ends other threads as `exit` does, and so leaves the same gap. |
+| [A disk that comes after the first start](../docs/store.md#a-disk-that-comes-after-the-first-start) | **It holds,** if a plain directory must be usable for data. An operator's confirmation would not help, since it too could come before the disk. |
+| [A revoked administrator or server](../docs/security.md#servers-that-may-have-forgotten-a-revocation) | **It holds only while a credential is enough to restore without the authority.** "No server can do better" claims too much. A server could wait for the authority's signature, or for a flag from whoever runs its machine, and a thief has neither. A restore without the authority would still be possible. |
+
+**Changed tests.** Those that only gained checks, or followed a signature or a fixture, are left out.
+
+| Test | Finding |
+|---|---|
+| `closed-empty-file-is-moved`, `finished-file-is-moved`, `open-copy-keeps-a-file-unfinished`, `stores-keep-a-file-unfinished` | **Looser, with a weaker promise.** The first is now expected to fail, and the others wait 1 s before the kill. The second demands a refusal for four files that were mapped and only synced. So a finished file can get a false `EIO` at its rename. What they demand of unfinished files is unchanged. |
+| `one-long-read-sees-one-state` | **Looser, with a weaker promise:** a ring's read may give `EINTR`, and is made again. The bytes are judged as before. |
+| `upgrade-keeps-every-kind-of-file`, `TestServersThatCanKeepNoNotesRestartWithoutTheAuthority`, `disk_gap_test.go`, `older-copies-keep-a-revocation-without-room-for-notes` | **Two weaker promises, for safety.** An upgrade from format 1 needs the authority, and a server that can keep no notes does not start. |
+| `TestNotesThatHangStopNoChange` | **A weaker promise, for safety:** changes wait if all notes hang. Its successors demand that, and that one failed note stops nothing, within 3 s where it was 2. Neither has just one note *hang*. |
+| The hiccup in `laggard_test.go` | **Looser** by one arena, and stricter about waits and fsck. |
+| `TestAnUnusedTrashCostsOneBlindWrite…` | **Looser** by one key, for the totals of directories. |
+| `hostile` | **Looser.** A mount may make nine more calls, and the fuzzer lifts any quota on the root before it checks that writes work. |
+| The transcripts of `vfs` | Two now fail a sync, one refuses a load that it served, and one loads its page earlier. Three only gain an expiry. None accepts other bytes. |
+| `samba-exclusive-open-excludes-across-gateways` | As strict about the two opens, but it passes because only one gateway serves. |
+| `TestDisksThatAllWentBackByOneChangeServeNothing` | As strict. Its three successors accept the confirmed value or silence, and never the old value. |
+| `TestTheOrphansOfManyDeadWritersShareTheirScans`, `dead-writer-costs-the-same-at-any-size`, `TestALockThatGivesEBADFIsNotHeld`, `upgrade-keeps-a-restore-honest` | Stricter. |
+| `TestReclaimingSurvivesAPowerCutAtAnyStep`, the packing test, the sabotage of the log's sync, `acls-cost-a-stranger-no-requests`, `ration_test.go`, `route_test.go`, the simulation's wait for block servers | As strict. Each follows the code that it tests. |
+| `fusedev/drain_test.go`, `proc/writers_test.go`, two tests in `proc/census_test.go` | They went with the guesses that they tested. The two tests in `fence_rejoin_test.go` that could be skipped now always run. |
+
+One more promise is weaker, though no test was loosened for it. A stopped mount's maps and `sendfile` can give an input's old bytes after 4 s, where it took a lease (`stopped-mount-sends-no-old-input`).
+
+**The split of overwritten pieces.** We found no loss in ordinary running. New checksums cover only bytes that matched the old, the transaction compares the piece and its extents again, and a part's key stays within its piece, so a paged listing misses none. Two things concern recovery.
+
+- **A salvage recovers less.** In the simulation we wrote 1 MB, copied the metadata, overwrote the first 64 KiB, and salvaged from the copy. At `98c292b` the old file read whole. Now a read from its start fails and fsck names it, though its middle still reads. The runbook allows that.
+- **Open, and known only from reading.** `areStillDead` and `readDead` look for an owner only at a dead piece's first byte. But fsck can now give a file a later *part* of an original, where it lies. If that original still waits to be discarded, the part goes with it.
+  That needs block disks from before a compaction, a split since then, and a record of the original's death that lasts until the repair. They should look at the whole range. No test shows it.
+
+**The note that is synced beside the log** (`6f669368`). We found no loss. Nothing is acknowledged until both are synced, and a copy is replayed only onto the same boot's previous mark. Any other write to the log in between forces the older order.
+The note's own mark can now be about a second behind. So `joined/NAME.writes/` must be kept with it, or a rollback by less than that is left to the witnesses.
 
 ## Failures of format 6 that are not explained
 

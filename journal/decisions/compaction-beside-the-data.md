@@ -72,4 +72,4 @@ With `--memory 32MiB` a disk stayed at 15 to 19 MiB through ten minutes and 40,0
 2. A run of the farm with files that are kept, on small disks.
 3. In one torture, with drains and older metadata disks on a machine whose load was over 200, the cluster took 59 s to be whole. We did not find why.
 4. A compactor does not hear a request to seal, so a proof of its arena can wait 30 s.
-5. A day's terabyte of orphans, and an attempt by somebody else to lose data through all this.
+5. A day's terabyte of orphans, and an attempt by somebody else to lose data through all this. [A reading of the split](../fault-tests.md#the-fourth-reading) found one gap, which is open.

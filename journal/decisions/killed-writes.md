@@ -31,7 +31,7 @@ So a part of just 1,044,481 bytes counts too, and so does a fatal signal after a
 
 That leaves a process that ends by its own `exit` while its ring or another thread is in a write, whose buffer is not in memory, and which is direct with several buffers or, before Linux 6.6, unsynced through the pages.
 `fuse_fill_write_pages` and `fuse_get_user_pages` then fail before a request is made, and the call returns a short count, as for bad memory. The mount gets the very requests of a program that wrote just those bytes and exited without `close`.
-An error would drop that program's finished write, so we give none. We did not try to reproduce it, and nobody else has checked this argument.
+An error would drop that program's finished write, so we give none. We did not try to reproduce it. [A second reader](../fault-tests.md#the-fourth-reading) confirmed that no request tells the two apart. That rules out a cure, but not a refusal, and `execve` leaves the same gap.
 
 It costs a false error where a finished write meets those signs, which `docs/races.md` describes. An ordinary write pays nothing.
 
@@ -65,7 +65,7 @@ The second was a recall that took the file's lock and ended the call in the clie
 | Leave the offset, and refuse writes there | Everybody who shares it. `{ job; echo END; } >log` loses each later line with `EIO`. `lseek` and `read` still go by the false offset, and `lseek` cannot be refused. |
 | **Move it** | Only a process that seeks to that very byte before the killed one has closed its descriptor. |
 
-No error can reach the seek, so we kept the second. `seek-into-a-killed-write-stays` shows it. Nobody else has checked this proof.
+No error can reach the seek, so we kept the second. `seek-into-a-killed-write-stays` shows it. [A second reader](../fault-tests.md#the-fourth-reading) confirmed that the seek leaves no trace. The write after it could still be refused, so this is a choice between two harms.
 
 ## A lock that outlasted its `EBADF`
 
