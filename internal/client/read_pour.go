@@ -16,17 +16,8 @@ type ReadState struct {
 }
 
 // ReadState returns the file's present state, for a thread that is reading and so not in a write of its own.
-func (h *Handle) ReadState(thread uint32) ReadState { return h.file.readState(thread) }
-
-// ReadState is that of any handle that the file has now, if it has one.
-func (c *Client) ReadState(inode paddock.Inode) (_ ReadState, open bool) {
-	if f := c.files.find(inode); f != nil {
-		return f.readState(0), true
-	}
-	return ReadState{}, false
-}
-
-func (f *file) readState(thread uint32) ReadState {
+func (h *Handle) ReadState(thread uint32) ReadState {
+	f := h.file
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	s := ReadState{version: f.attr.Version, drops: f.drops.Load()}

@@ -24,7 +24,6 @@ type openFile struct {
 	*client.Handle
 	record *vfs.File
 	direct bool
-	input  bool // see page_inputs.go
 	reads  bool // so it can be mapped, or spliced from
 	stores bool // so a map of it can be stored to
 	syncs  bool // it has O_DSYNC
@@ -107,7 +106,7 @@ func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, a
 
 // opened chooses how the kernel treats a file. If it fails, it releases the handle.
 //
-// Except for inputs, reads and writes bypass the page cache: a read of pages can return their padding, and a write changes them before it asks.
+// Reads and writes bypass the page cache: a read of pages can return their padding, and a write changes them before it asks.
 // But before Linux 6.6 only cached files can be mapped shared.
 func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, out *fuse.OpenOut) error {
 	mode := flags & syscall.O_ACCMODE
@@ -131,9 +130,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 		fs.release(f)
 		return err
 	}
-	if is, keep := fs.openInput(f, flags); is {
-		keepPages = keep
-	} else if f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, f, flags) {
+	if f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, f, flags) {
 		handle.WritesThroughPages()
 	} else {
 		out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true

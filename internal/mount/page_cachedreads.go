@@ -58,10 +58,6 @@ func (c *cachedRead) Mend(ctx context.Context) error {
 	}
 	soon, cancel := context.WithTimeout(ctx, mendPatience)
 	defer cancel()
-	if !now.LastedUntil(now) { // which finds the end of a write that may be under way
-		c.fs.client.Publish(soon, c.file.Inode())
-		now = c.file.ReadState(uint32(c.thread))
-	}
 	asleep, err := proc.AwaitPageReaders(soon, []proc.Thread{c.thread})
 	if err == nil && (len(asleep) == 0 || c.returned()) {
 		return nil
@@ -134,7 +130,7 @@ func (fs *filesystem) noteRingStep(r *request, f *openFile) error {
 	}
 	now := &ringMark{f.ReadState(uint32(r.thread())), f.record.Grants()}
 	// A write of this node waits for a try, and not for the whole read.
-	if mark := f.ringMark.Load(); mark == nil || mark.state.IsOfSameWrites(now.state) || mark.grants == now.grants && !f.input {
+	if mark := f.ringMark.Load(); mark == nil || mark.state.IsOfSameWrites(now.state) || mark.grants == now.grants {
 		f.ringMark.CompareAndSwap(mark, now)
 		return nil
 	}

@@ -157,14 +157,12 @@ func (kernel) HasEnded(thread uint32) bool {
 }
 
 // AwaitReaders goes by the scheduler. A thread that has a page in hand sleeps only for that page's lock, which a drop has let go of.
-func (k kernel) AwaitReaders(ctx context.Context, inode paddock.Inode, threads []uint32, unheard bool) bool {
+func (k kernel) AwaitReaders(ctx context.Context, inode paddock.Inode, threads []uint32) bool {
 	var suspects []proc.Thread
 	for _, id := range threads {
 		suspects = append(suspects, proc.Thread(id))
 	}
-	if unheard {
-		suspects = append(suspects, proc.PossibleReaders(proc.File{Device: k.number, Inode: uint64(inode)})...)
-	} else if k.mapsDirectFiles { // where a splice need make no request
+	if k.mapsDirectFiles { // where a splice need make no request
 		suspects = k.withOtherHolders(inode, suspects)
 	}
 	_, err := proc.AwaitPageReaders(ctx, suspects)

@@ -42,8 +42,6 @@ type Client interface {
 	Recalls(ctx context.Context, p paddock.Partition) (*api.RecallsReply, error)
 	// GetAttr also tries to have the cache granted the file's record. See RecordRecalled.
 	GetAttr(ctx context.Context, file paddock.Inode) (api.Attr, error)
-	// Granted returns the file's version, and how long its record is good for unless RecordRecalled is called. That is 0 if it is not granted.
-	Granted(file paddock.Inode) (version uint64, lasts time.Duration)
 	// Drain returns once what has been written to the file is published or dropped.
 	Drain(ctx context.Context, file paddock.Inode)
 	// Recall asks the mount to return a delegation, or tells it that one is lost.
@@ -70,7 +68,6 @@ type Holder struct {
 	ended           bool
 	unleased        map[paddock.Inode]*unleased
 	recordsRecalled uint64
-	renewing        bool // see renewUnderGrants
 }
 
 // NewHolder returns the holder for an epoch, which lasts as long as the context.
@@ -134,7 +131,7 @@ func (h *Holder) Lent(file paddock.Inode) Mode {
 	if r := h.find(file); r != nil && r.held != nil && r.isGood(h.watches[file.Partition()]) {
 		return r.held.lent
 	}
-	if u := h.unleased[file]; u != nil && u.isGood() {
+	if u := h.unleased[file]; u != nil && !u.stale {
 		return Shared
 	}
 	return None
@@ -149,9 +146,8 @@ func (h *Holder) Contradict(file paddock.Inode, version uint64) {
 		r.lapse()
 		h.advance(r)
 	}
-	if u := h.unleased[file]; u != nil && version > u.version && !u.stale {
+	if u := h.unleased[file]; u != nil && version > u.version {
 		u.stale = true
-		h.client.Spawn(func() { h.client.Recall(file, false) })
 	}
 }
 

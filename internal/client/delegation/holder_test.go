@@ -83,8 +83,6 @@ func (s *transcript) Claim(context.Context, paddock.Inode, Mode) (bool, error) {
 func (s *transcript) GetAttr(context.Context, paddock.Inode) (api.Attr, error) {
 	return api.Attr{}, nil
 }
-func (s *transcript) Granted(paddock.Inode) (uint64, time.Duration) { return 0, 0 }
-
 func (s *transcript) Drain(context.Context, paddock.Inode) { s.note("drain") }
 func (s *transcript) Recall(paddock.Inode, bool)           { s.note("recall") }
 func (s *transcript) Spawn(work func())                    { go work() }

@@ -11,81 +11,19 @@ import (
 
 // A mount that has been fenced still reads, and runs programs, but has no epoch under which to hold anything. So it is
 // lent shared delegations that the servers know nothing of. Each rests on the cache's grant of the file's record, and goes before that does.
-// Any mount is lent such a one for an input whose record is granted already.
 
 const (
 	// unleasedPause is how long such a mount's pages may be stale, if it could have no grant.
 	unleasedPause = 500 * time.Millisecond
 	// recallPatience outlasts any grant.
 	recallPatience = 5 * time.Second
-	// grantPause is the time between two looks at the grants that inputs rest on. It is well within the slack that the cache leaves before a grant ends.
-	grantPause = 100 * time.Millisecond
 )
 
 type unleased struct {
 	version uint64
 	stale   bool
-	// goodUntil is zero for a mount that has been fenced, which asks the servers instead.
-	goodUntil time.Time
-	lent      context.Context
-	end       context.CancelFunc
-}
-
-func (u *unleased) isGood() bool {
-	return !u.stale && (u.goodUntil.IsZero() || time.Now().Before(u.goodUntil) && time.Now().UnixNano() < u.goodUntil.UnixNano())
-}
-
-// AcquireUnderGrant lends a shared delegation if the file's record is granted, and nothing else is being done about the file.
-func (h *Holder) AcquireUnderGrant(file paddock.Inode) bool {
-	h.mu.Lock()
-	before, asked := h.recordsRecalled, time.Now()
-	h.mu.Unlock()
-	version, lasts := h.client.Granted(file)
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if lasts == 0 || h.recordsRecalled != before || h.unleased == nil || h.unleased[file] != nil || h.find(file) != nil {
-		return false
-	}
-	lent, cancel := context.WithCancel(context.Background())
-	h.unleased[file] = &unleased{version: version, goodUntil: asked.Add(lasts), lent: lent, end: cancel}
-	if !h.renewing {
-		h.renewing = true
-		h.client.Spawn(h.renewUnderGrants)
-	}
-	return true
-}
-
-// renewUnderGrants runs until none is left. It recalls those whose grants are about to lapse.
-func (h *Holder) renewUnderGrants() {
-	for more := true; more; {
-		time.Sleep(grantPause)
-		due := map[paddock.Inode]*unleased{}
-		h.mu.Lock()
-		h.renewing = false
-		for file, u := range h.unleased {
-			if !u.stale && !u.goodUntil.IsZero() {
-				if h.renewing = true; time.Until(u.goodUntil) < 5*grantPause {
-					due[file] = u
-				}
-			}
-		}
-		more = h.renewing
-		h.mu.Unlock()
-		for file, u := range due {
-			asked := time.Now()
-			version, lasts := h.client.Granted(file)
-			h.mu.Lock()
-			if u.isGood() && version == u.version && lasts > 0 {
-				u.goodUntil = asked.Add(lasts)
-			}
-			ends := h.unleased[file] == u && (!u.isGood() || time.Until(u.goodUntil) < grantPause)
-			u.stale = u.stale || ends
-			h.mu.Unlock()
-			if ends {
-				h.client.Recall(file, false)
-			}
-		}
-	}
+	lent    context.Context
+	end     context.CancelFunc
 }
 
 func (h *Holder) acquireUnleased(ctx context.Context, file paddock.Inode) error {

@@ -126,9 +126,6 @@ func (f *File) change(ctx context.Context, n need, begins bool, thread uint32, w
 	inTurn := func() error {
 		if rs := &f.padding.reads; begins && f.padding.cachedReads {
 			rs.amidWrite = false
-			if err := f.adoptUnheard(ctx); err != nil {
-				return err
-			}
 			delete(rs.byThread, thread)
 			defer f.outlastReads(ctx)()
 			rs.overtake()

@@ -57,13 +57,12 @@ func (f *File) under(ctx context.Context, n need, locked bool, work func() error
 }
 
 func (f *File) enter(ctx context.Context, n need, locked bool) error {
-	admits := func() bool { return f.held >= f.modeFor(n) && !f.closed && !(locked && f.granted) }
+	admits := func() bool { return f.held >= f.modeFor(n) && !f.closed }
 	for f.heedLoss(); !admits(); {
 		var err error
 		switch {
 		case f.acquiring:
 			err = f.await(ctx, func() bool { return !f.acquiring })
-		case f.held == delegation.None && !f.recalled && !locked && f.mayAcquireUnasked(n) && f.acquireUnasked():
 		case f.held == delegation.None && !f.recalled:
 			err = f.acquire(ctx, f.modeFor(n))
 		case locked && f.held != delegation.Exclusive:
@@ -166,7 +165,6 @@ func (f *File) recall() {
 		f.release()
 	default:
 		f.recalled = true
-		f.endLoans()
 		go f.giveBack()
 	}
 }
@@ -189,10 +187,8 @@ func (f *File) needsLock() bool {
 
 func (f *File) release() {
 	f.doubted = false
-	f.endLoans()
 	f.table.client.Return(f.inode)
 	f.padding.reads.overtake()
-	f.granted, f.padding.input.dropped = false, f.padding.input.unheard != nil
 	f.unfinished, f.handedOver, f.miscopied, f.refused = false, false, false, span{}
 	f.held, f.recalled, f.closed, f.sharesPages, f.standsIn = delegation.None, false, false, false, false
 }

@@ -43,9 +43,7 @@ type File struct {
 	turnEnds    time.Time
 	mayAsk      time.Time // so that the writer of a file that grows does not wait out the slack too
 
-	granted bool   // the delegation rests on a grant; see inputs.go
-	kept    any    // the state of the pages that the last reader has left, if they are an input's
-	grants  uint64 // counts the delegations; see handback.go
+	grants uint64 // counts the delegations; see handback.go
 
 	// busy keeps loads out while the bytes, the size or the pages are being changed.
 	busy bool
@@ -99,9 +97,7 @@ func (f *File) Inode() paddock.Inode { return f.inode }
 func (f *File) Open(ctx context.Context, reads, writes bool) (keepPages bool, err error) {
 	f.mu.Lock()
 	defer f.unlock()
-	if f.descriptors++; writes {
-		f.kept = nil
-	}
+	f.descriptors++
 	if reads {
 		f.readers, f.opening = f.readers+1, f.opening+1
 		defer func() { f.opening-- }()
@@ -123,7 +119,7 @@ func (f *File) Open(ctx context.Context, reads, writes bool) (keepPages bool, er
 	return f.paged && !f.isLost(), err
 }
 
-// Close notes the release of a descriptor. The pages that the last reader leaves are clean, and the next open drops them unless they are an input's.
+// Close notes the release of a descriptor. The pages that the last reader leaves are clean, and the next open drops them.
 func (f *File) Close(reads bool) {
 	f.mu.Lock()
 	defer f.unlock()
@@ -135,9 +131,6 @@ func (f *File) Close(reads bool) {
 	}
 	if f.readers > 0 {
 		return
-	}
-	if reads {
-		f.noteKept()
 	}
 	if f.storable {
 		f.table.countStorable(-1)

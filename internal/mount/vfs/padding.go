@@ -24,7 +24,6 @@ type padding struct {
 
 	cachedReads bool
 	reads       reads
-	input       input
 }
 
 // ExpectCachedReads says that a new descriptor will read through the pages. Until the last reader has gone,
@@ -38,11 +37,11 @@ func (f *File) ExpectCachedReads() {
 	}
 }
 
-// HasCachedReads reports whether ExpectCachedReads is in force, or the same holds of an input for now.
+// HasCachedReads reports whether ExpectCachedReads is in force.
 func (f *File) HasCachedReads() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.padding.cachedReads && !f.lends()
+	return f.padding.cachedReads
 }
 
 // IsReadBy reports whether the thread has begun a read(2) of the pages.
@@ -101,9 +100,9 @@ func (f *File) outlastReaders(ctx context.Context, writer uint32) error {
 	threads, serial, dropped := slices.Sorted(maps.Keys(f.padding.threads)), f.serial, !f.mayHavePages(f.padding.page)
 	ctx, cancel := context.WithTimeout(ctx, f.table.client.Patience())
 	defer cancel()
-	passed, unheard := false, f.padding.input.unheard != nil
+	passed := false
 	f.unlocked(func() {
-		passed = f.table.kernel.AwaitReaders(ctx, f.inode, slices.DeleteFunc(threads, func(thread uint32) bool { return thread == writer }), unheard)
+		passed = f.table.kernel.AwaitReaders(ctx, f.inode, slices.DeleteFunc(threads, func(thread uint32) bool { return thread == writer }))
 	})
 	if !passed {
 		return paddock.ErrUnavailable

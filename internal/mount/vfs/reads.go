@@ -40,7 +40,6 @@ type reads struct {
 type read struct {
 	Read
 	overtaken bool
-	awaitable bool // it was overtaken before anybody could wait for it
 }
 
 // BeginRead is for the request with which a read of pages begins. It returns once no direct write is half done.
@@ -81,7 +80,7 @@ func (f *File) outlastReads(ctx context.Context) (resume func()) {
 	rs, began := &f.padding.reads, time.Now()
 	rs.awaited++
 	inTime := func() bool {
-		return slices.ContainsFunc(slices.Collect(maps.Values(rs.byThread)), func(r *read) bool { return !r.overtaken || r.awaitable })
+		return slices.ContainsFunc(slices.Collect(maps.Values(rs.byThread)), func(r *read) bool { return !r.overtaken })
 	}
 	for inTime() && time.Since(began) < takePatience && ctx.Err() == nil && !f.isLost() && !f.standsIn && !f.miscopied {
 		over := maps.Clone(rs.byThread)
@@ -94,7 +93,7 @@ func (f *File) outlastReads(ctx context.Context) (resume func()) {
 
 func (rs *reads) overtake() {
 	for _, r := range rs.byThread {
-		r.overtaken, r.awaitable = true, false
+		r.overtaken = true
 	}
 }
 
@@ -104,8 +103,7 @@ func (f *File) mendReads(ctx context.Context) (err error) {
 	if f.held == delegation.None || f.isLost() {
 		rs.overtake()
 	}
-	in := &f.padding.input
-	if len(rs.byThread) == 0 && !rs.mending && !in.dropped {
+	if len(rs.byThread) == 0 && !rs.mending {
 		return nil
 	}
 	// The memory of a read may be a map of this very file.
@@ -114,12 +112,6 @@ func (f *File) mendReads(ctx context.Context) (err error) {
 	}
 	rs.mending = true
 	defer func() { rs.mending = false }()
-	if in.dropped = in.dropped || in.unheard != nil && f.isLost(); in.dropped {
-		if err := f.findUnheard(ctx); err != nil {
-			return err
-		}
-	}
-	in.dropped = in.dropped && (f.held == delegation.None || f.isLost())
 	for thread, r := range maps.Clone(rs.byThread) {
 		if !r.overtaken {
 			continue

@@ -72,7 +72,7 @@ func (f *File) ShunsDrops() bool {
 	return f.shunsDrops()
 }
 
-func (f *File) shunsDrops() bool { return len(f.unanswered) > 0 && !f.lends() || f.storable }
+func (f *File) shunsDrops() bool { return len(f.unanswered) > 0 || f.storable }
 
 // HeldMtime is for a reply that the kernel must heed, and whose times no program sees. While the pages may be stored to, it returns the first that it was given.
 func (f *File) HeldMtime(mtime int64) int64 {

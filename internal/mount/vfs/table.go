@@ -12,9 +12,8 @@
 //  5. The size does not rise over the padding of a page that a reader has in hand (padding.go).
 //  6. If a page leaves the kernel while a direct read may be filling it, the next sync fails (pinned.go). A recall first waits for the read (evict.go).
 //  7. A recall or a direct change waits for the reads of pages that are under way, and one that it overtakes is mended before the next load (reads.go).
-//  8. Only the pages of an input outlast its descriptors, and the next open checks them (inputs.go).
 //
-// A file that is only written, or only read directly, needs no delegation here, unless a Write asks for one.
+// A file that is only written, or only read with read(2), needs no delegation here, unless a Write asks for one.
 //
 // # Lock order
 //
@@ -94,18 +93,13 @@ type Kernel interface {
 	MaySeek(thread uint32) bool
 	// HasEnded reports whether the thread is gone. It never waits.
 	HasEnded(thread uint32) bool
-	// AwaitReaders reports true once none of the threads can have taken a page before this call, and have yet to look at the size. Nor can any that splices unasked,
-	// or with unheard set, that reads so.
-	AwaitReaders(ctx context.Context, inode paddock.Inode, threads []uint32, unheard bool) bool
+	// AwaitReaders reports true once none of the threads can have taken a page before this call, and have yet to look at the size. Nor can any that reads unasked.
+	AwaitReaders(ctx context.Context, inode paddock.Inode, threads []uint32) bool
 }
 
 // A Client holds the delegations, and the bytes that are not yet published.
 type Client interface {
 	Acquire(context.Context, paddock.Inode, delegation.Mode) error
-	// AcquireUnasked takes a shared delegation if that needs no wait. This mount cannot change the file's attributes under it.
-	AcquireUnasked(paddock.Inode) bool
-	// InputState returns a comparable value that is the same only for the same bytes of an open file, and whether its attributes can be lent.
-	InputState(paddock.Inode) (state any, size uint64, still bool)
 	Delegation(paddock.Inode) delegation.Mode
 	Return(paddock.Inode)
 	// Size is the latest that is known of an open file, and is true under a delegation.

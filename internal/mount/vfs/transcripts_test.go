@@ -99,8 +99,6 @@ type world struct {
 	copying   bool
 	silent    bool
 	writers   int
-	// These count the overwrites by another node, now and as of the latest open of an input.
-	version, openedAt int
 }
 
 func (w *world) with(do func()) {
@@ -136,15 +134,6 @@ func (w *world) do(ctx context.Context, words []string) {
 		var keep bool
 		keep, err = w.file.Open(ctx, reads, writes > 0)
 		w.say("opened, and", map[bool]string{true: "keeps", false: "drops"}[keep], "pages")
-	case "input":
-		_, err = w.file.Open(ctx, true, false)
-		w.with(func() { w.openedAt = w.version })
-		cached, keep := w.file.OpenInput(w)
-		w.say("cached:", cached, "and keeps pages:", keep)
-	case "lends":
-		w.say(w.file.Lends(10))
-	case "overwritten":
-		w.with(func() { w.version++ })
 	case "flush":
 		w.file.Flush()
 	case "release":
@@ -359,7 +348,7 @@ func (w *world) HasLeft(uint32) bool { return false }
 
 func (w *world) HasEnded(uint32) bool { return false }
 
-func (w *world) AwaitReaders(_ context.Context, _ paddock.Inode, threads []uint32, _ bool) bool {
+func (w *world) AwaitReaders(_ context.Context, _ paddock.Inode, threads []uint32) bool {
 	if locked(w, func() bool { return w.starved }) {
 		w.say("await", threads)
 	}
@@ -374,29 +363,6 @@ func (w *world) Acquire(_ context.Context, _ paddock.Inode, mode delegation.Mode
 		w.held = mode
 	})
 	return nil
-}
-
-func (w *world) AcquireUnasked(paddock.Inode) bool {
-	if locked(w, func() bool { return w.elsewhere }) {
-		return false
-	}
-	w.say("acquire unasked")
-	w.with(func() { w.held = delegation.Shared })
-	return true
-}
-
-func (w *world) InputState(paddock.Inode) (any, uint64, bool) {
-	size, _ := w.Size(inode)
-	return locked(w, func() int { return w.version }), size, true
-}
-
-func (w *world) AreOvertaken() bool {
-	return locked(w, func() bool { return w.version != w.openedAt || w.writers > 0 })
-}
-
-func (w *world) Find(context.Context) (map[uint32]vfs.Read, error) {
-	w.say("find unheard reads")
-	return map[uint32]vfs.Read{9: w}, nil
 }
 
 func (w *world) Delegation(paddock.Inode) delegation.Mode {
