@@ -1,6 +1,8 @@
 # Inputs in the page cache
 
-Every `read` was a request, so reading a texture again took 3 to 60 times as long as on MooseFS. The floor is the kernel's own copy, with no request at all.
+**This was built in `b23ed6d5`, and removed in `dd5cf615`, because it weakened a promise.** The design below, and its three cases, are those of the first commit.
+
+Every `read` is a request, so reading a texture again takes 3 to 60 times as long as on MooseFS. The floor is the kernel's own copy, with no request at all.
 
 ## What holds the pages
 
@@ -20,7 +22,7 @@ To package `vfs` the grant is one more shared delegation, so recalls, drops and 
 
 `cached-input-is-never-stale` crosses five changes with closed, open and mapped files, from both nodes.
 
-## What it gains
+## What it gained
 
 One run each on a very busy machine, reading a file of 32 MiB again from Python, with every byte checked. It has not been timed against MooseFS, nor in the main job.
 
@@ -32,11 +34,16 @@ One run each on a very busy machine, reading a file of 32 MiB again from Python,
 
 On an emulated Linux 6.1, `overtaken-read-of-an-input-sees-one-state` ran out of time once and held once. We kept no log of the first run.
 
-## What it costs
+## Why it was removed
 
-**It widens a wrong answer.** A map checks nothing, and on new kernels nor does a splice. So a stopped mount's kernel always served old pages once its delegation was gone. For an input that now takes a pause of 4 s, and took a lease (`stopped-mount-sends-no-old-input`).
+- **It widened a wrong answer.** A map checks nothing, and on new kernels nor does a splice. So a stopped mount's kernel serves old pages once its delegation is gone. That takes a fence, but for an input it took a pause of 4 s, and the mount was never fenced.
+  In `stopped-mount-sends-no-old-input` the overwrite waited 4.0 s, and now waits 10.0 s. The case still fails after that fence, as it did before, and the README lists it.
+- **It gave a false error with no fault.** A `pread` got `EIO` when another node shortened the file during it, in 2 of 25 truncations. `shortened-input-fails-no-reader` now holds, with 0 of 25.
 
-The way back to a lease is the stored delegation, kept unlent between opens: the holder already gives back such a one at a recall. It needs a bound, and a release when idle. It would cost a commit for each file on each node, and a dead reader would hold up a writer for a lease. It has not been built.
+## The cure to build
+
+Hold the pages under a stored delegation, kept unlent between opens, so that only a recall or a fence ends it. The holder already gives back such a one at a recall. It needs a bound, and a release when idle.
+It would cost a commit for each file on each node, and a dead reader would hold up a writer for a lease. A read that a truncation overtakes must also give one state, and no error. Neither has been built.
 
 ## What was left
 
