@@ -7,6 +7,7 @@
 // mount.go serves them, and package mountpoint clears what an earlier mount has left. needs.go refuses a mount that lacks root's powers.
 // export.go finds files by their handles, and listings.go keeps new names out of listings that are under way.
 // fence_rejoin.go carries "paddock rejoin" to the mount's process, and fence_takers.go remembers who holds locks for the next mount. fence_heirs.go finds who shares them.
+// slow.go gives "paddock slow" the slowest recent calls, and metrics.go has the metrics of the kernel's requests.
 //
 // The other files work around the kernel, which takes itself for the only one that changes
 // the filesystem, and says little of why it asks. Each holds one mechanism, with its reasons.
