@@ -386,3 +386,22 @@ Each held when it was run once more on `e046175`, with more cores, so the cause 
 Seed 29 of the simulation failed in the checks at `ba13d29`, and in 10 of 67 repeats. A mount that stopped 2 s after a power cut of all servers gave "no answer", and its epoch was never revoked.
 `Client.Close` gave one timeout to its waits for releases and reports, which may fail without harm, and to leaving. We take those waits to have met the recalls that follow an election, but did not trace that.
 Once all is published, leaving now has a timeout of its own, and 128 of 128 repeats pass with the test unchanged. So a stop during an outage can take twice the patience.
+
+## Cases that left the checks' lists
+
+`make check` may run only cases whose verdict needs neither the clock nor a race to go one way. These were added after `98c292b`, and have been taken off again. They are unchanged in `cases/`, and must now be run by hand.
+Only the first was seen to fail. The others were judged by reading.
+
+| Case | List | Why |
+|---|---|---|
+| `overtaken-read-of-pages-sees-one-state` | `emulated` | It took over 120 s on an overloaded machine, and gave no verdict. It stays in `quick`, where it took 6 s in that run. |
+| `leased-name-goes-beside-a-lock-waiter` | `emulated` | A `stat` must end in 15 s, which is tight under emulation. It stays in `quick`. |
+| `killed-mounts-file-replaces-nothing-after-a-late-map` | `emulated` | The kernel has 1 s to report a last close before the mount is killed. |
+| `leased-names-go-at-once` | `quick` | Six names must all be leased at one moment, within 40 s. |
+| `disk-cache-outlasts-its-mount` | `quick` | A new mount has 1 s to take in its cache. |
+| `disks-mounted-over-the-data-are-not-believed` | `quick` | A mount must start with a patience of 2 s. |
+| `hidden-read-into-a-map-is-kept-or-fails-its-sync` | `quick` | A read must begin before a timer of 0.3 s closes its descriptor. |
+| `full-quota-refuses-write-and-loses-nothing` | `quick` | Another mount has 1 s to hear that the quota is full. |
+| `killed-unsynced-unseen-write-is-whole` | `quick` | It provokes a race between a write and a kill. |
+
+Two older cases gave no verdict in that same run, and are still listed. `plain-write-beside-a-dirty-page-survives` took over 120 s on Linux 6.1. In `killed-long-write-through-pages-leaves-no-part`, each call was over before its kill.
