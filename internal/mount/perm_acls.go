@@ -24,8 +24,8 @@ const recentFiles = 4096
 // acls keeps the kernel's copies of ACLs right.
 //
 // The kernel asks for a node's ACL when it checks anyone but the owner. It keeps that until it next asks for the attributes, or has a notice.
-// So a check goes by no older ACL than the attributes, if modes.noteACLs has seen those. But fgetxattr(2) never asks for them.
-// So the kernel is let keep only that a directory which is not open has none.
+// So a check goes by no older ACL than the attributes, if modes.noteACLs has seen those. But getxattr(2) asks for none if it
+// needs no look-up, as at the top of a bind mount. So the kernel is let keep only that a directory has none, while that is lent and not open.
 type acls struct {
 	// root has what the kernel was last given for the root.
 	root atomic.Pointer[api.Attr]
@@ -79,7 +79,7 @@ func (fs *filesystem) getACL(r *request, in *fuse.InHeader, name string) ([]byte
 	}
 	fs.acls.modes.noteACLs(in.NodeId, &attr)
 	list, err := namespace.ACLXattr(&attr, name)
-	kept := attr.IsDir() && !fs.listings.isOpen(r.inode) && err != nil
+	kept := attr.IsDir() && !fs.listings.isOpen(r.inode) && err != nil && fs.dirLoans.LendNoACL(in.NodeId, &attr)
 	if err != nil && name == acl.AccessName && fs.acls.modes.of(in.NodeId).hadACL && r.asker().Stack().ChecksPermission() {
 		list, err, kept = []byte(acl.OfMode(attr.Mode)), nil, false // the check may have begun with the mode that went with the ACL
 	}

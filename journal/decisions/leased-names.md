@@ -40,7 +40,7 @@ Anybody but the owner has the kernel ask for an ACL at each check. `c0d91f9a` le
 **That gave an old answer, so the commit that added `bound-directory-shows-a-changed-acl` took it out.** A kept ACL never expires, and `getxattr` of a directory that is reached with no check, as the top of a bind mount is, showed it while the mount was stopped.
 No check of permissions used it. Such a file now takes about 280 requests.
 
-The kernel has long been let keep that a directory has no ACL, which has the same fault (`bound-directory-shows-a-first-acl`, still open). To end that would cost everybody but the owner a request at each step.
+The kernel has long been let keep that a directory has no ACL, which has the same fault (`bound-directory-shows-a-first-acl`). It is [cured for a mount that runs, and open for one that is stopped](../bugs/permissions/bug-a-bound-directory-missed-a-first-acl.md).
 
 A check of a file that has no ACL is answered with `EAGAIN`, which the kernel takes for "go by the mode" and does not keep. The notice that did that job also voided the file's attributes. It trades one request for one look in `/proc` at each open.
 

@@ -45,6 +45,9 @@ type DirLoan struct {
 	// Attr was first lent at since. It is sure to be right until until, and the kernel has stopped using it by endsBy.
 	Attr                 api.Attr
 	Since, Until, EndsBy time.Time
+	// keepsNoACL is true while the kernel may remember that the directory has no ACL. That has no timeout, so aclExpiry sends a notice.
+	keepsNoACL bool
+	aclExpiry  *time.Timer
 }
 
 // Of returns the zero dirLoan if the node has none.
@@ -95,6 +98,38 @@ func (ls *DirLoans) Lend(node uint64, answer *client.Answer, recalls uint64) tim
 	return lasts
 }
 
+// LendNoACL reports whether the kernel may remember that a directory lacks an ACL, which it may only while those attributes are lent.
+// It is then told to forget that at a recall, or else before the grant ends.
+func (ls *DirLoans) LendNoACL(node uint64, attr *api.Attr) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	l := ls.byDir[attr.Inode]
+	if l == nil || l.node != node || l.Attr.ACL != attr.ACL || l.Attr.DefaultACL != attr.DefaultACL {
+		return false
+	}
+	left := time.Until(l.Until.Add(cache.Slack / 2)) // a directory that is in use has been lent again by then
+	if left <= 0 {
+		return false
+	}
+	if l.keepsNoACL = true; l.aclExpiry != nil {
+		l.aclExpiry.Reset(left)
+		return true
+	}
+	l.aclExpiry = time.AfterFunc(left, func() {
+		ls.mu.Lock()
+		defer ls.mu.Unlock()
+		ls.endNoACL(l)
+	})
+	return true
+}
+
+func (ls *DirLoans) endNoACL(l *DirLoan) {
+	if l.keepsNoACL {
+		l.keepsNoACL = false
+		ls.Notify(l.node)
+	}
+}
+
 // Recall reports whether the inode is a directory that has a dirLoan, and if so whether the kernel has surely stopped using its attributes.
 func (ls *DirLoans) Recall(inode paddock.Inode) (known, heeded bool) {
 	ls.mu.Lock()
@@ -117,10 +152,11 @@ func (ls *DirLoans) Withhold(dir paddock.Inode, node uint64) (wasLent bool) {
 func (ls *DirLoans) end(l *DirLoan) (heeded bool) {
 	if !time.Now().Before(l.EndsBy) {
 		l.Until = time.Time{}
+		ls.endNoACL(l)
 		return true
 	}
 	if heeded = ls.Notify(l.node); heeded {
-		l.Until, l.EndsBy = time.Time{}, time.Now()
+		l.Until, l.EndsBy, l.keepsNoACL = time.Time{}, time.Now(), false
 	}
 	return heeded
 }

@@ -1,6 +1,7 @@
 package dentry
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,4 +48,28 @@ func TestWhenADirectoryIsLentAndWhenTheKernelIsToldToForgetIt(t *testing.T) {
 		time.Sleep(answer.AttrLasts + cache.Slack)
 		expect("a loan that has lapsed needs no notice", recalled() && notices == 3)
 	})
+}
+
+func TestTheKernelForgetsThatADirectoryHasNoACLWhenItsLoanEnds(t *testing.T) {
+	const dir, node = 7, 70
+	answer := &client.Answer{Attr: api.Attr{Inode: dir}, AttrLasts: time.Second}
+	for name, end := range map[string]func(*DirLoans){
+		"by a recall": func(ls *DirLoans) { ls.Recall(dir) },
+		"by itself":   func(*DirLoans) { time.Sleep(answer.AttrLasts + cache.Slack - 1) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var notices atomic.Int32
+			ls := &DirLoans{Notify: func(uint64) bool { notices.Add(1); return true }}
+			ls.Update(dir, node, func(*DirLoan) {})
+			before := ls.LendNoACL(node, &answer.Attr)
+			ls.Lend(node, answer, 0)
+			during := ls.LendNoACL(node, &answer.Attr)
+			end(ls)
+			inTime, after := notices.Load(), ls.LendNoACL(node, &answer.Attr)
+			time.Sleep(time.Minute)
+			if before || !during || after || inTime != 1 || notices.Load() != 1 {
+				t.Errorf("%s: kept before the loan: %v, during: %v, after: %v; %d of %d notices came in time", name, before, during, after, inTime, notices.Load())
+			}
+		})
+	}
 }

@@ -15,6 +15,7 @@
 - [The kernel checked no permission](bug-the-kernel-checked-no-permission.md)
 - [A create acted before the kernel had checked it](bug-a-create-acted-before-it-was-checked.md)
 - [A descriptor missed a file's first ACL](bug-a-descriptor-missed-a-first-acl.md)
+- [A bound directory missed its first ACL](bug-a-bound-directory-missed-a-first-acl.md)
 - [A create's last try emptied a file that its caller might not write](bug-a-second-create-emptied-a-forbidden-file.md)
 - [A squashed root's stat dropped other users' names](bug-a-squashed-roots-stat-dropped-names.md)
 - [The kernel judged by an old mode on a mount without handles](bug-an-old-mode-bound-a-mount-without-handles.md)
