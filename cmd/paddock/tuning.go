@@ -16,7 +16,6 @@ var ballast []byte
 
 // tuneServer suits the runtime to a server, unless the environment has its own ideas.
 func tuneServer() {
-	raisePriority()
 	loosenTimers()
 	if os.Getenv("GOGC") == "" {
 		ballast = make([]byte, 192<<20)

@@ -1,7 +1,7 @@
 # A commit was waiting for the kernel's scheduler
 
 Under 32 mounts flat out a commit took 5.5 ms with the servers' data in memory, where a sync takes 0.07, and 10.3 ms on disk. [Earlier work](commits.md) had not found the queue.
-The aims were 1 ms, 2.5 syncs' time on disk, and half the servers' CPU for a file. **Commits are now much shorter, but as shipped all three aims are missed.**
+The aims were 1 ms, 2.5 syncs' time on disk, and half the servers' CPU for a file. **All three are missed.** The queue is found, and priority removes it, but that costs more files a second than it is worth. What was kept makes a commit on disk about a seventh shorter.
 
 The figures are from `compare/commits` on one virtual machine of 32 cores, 5 s a run. Slashes separate runs. Variants ran in turn, once or twice each, so a difference under a tenth means nothing. The load makes about 1,000 files a second, and is bound by the mounts' CPU.
 
@@ -47,11 +47,19 @@ The note's copy makes each sync on a shared disk a third slower, since there are
 | Nice | On disk: a commit, ms | Files/s | Metadata servers' CPU for a file, ms | Idle | In memory: a commit, ms |
 |---|---|---|---|---|---|
 | 0 | 8.69 / 8.53 | 1,007 / 973 | 3.61 / 3.61 | 17 / 14% | 4.96 |
-| **-4, chosen** | 5.37, and 8.09 with 8% of the CPU stolen | 986 / 902 | 4.01 / 4.17 | 8 / 11% | |
+| -4 | 5.37, and 8.09 with 8% of the CPU stolen | 986 / 902 | 4.01 / 4.17 | 8 / 11% | |
 | -10 | 4.87 / 4.06 | 828 / 888 | 4.73 / 4.57 | 19 / 19% | 1.02 |
 | -20 | 4.08 | 812 | 4.95 | 22% | |
 
-A server on a machine of its own has no such neighbours, and gains nothing either way. An operator's own nice value is kept.
+We shipped -4 on the strength of its one undisturbed run. That was a mistake. Five more pairs in turn compared it, with the note's copy and the filter, against none of the three:
+
+| | With: a commit, ms | Files/s | Without: a commit, ms | Files/s |
+|---|---|---|---|---|
+| On disk | 8.62 / 5.75 / 5.28 | 794 / 901 / 923 | 9.89 / 9.11 / 8.05 | 913 / 983 / 1,034 |
+| In memory | 2.52 / 2.43 | 793 / 795 | 4.98 / 5.06 | 931 / 938 |
+
+It made 8 to 15% fewer files in every pair. The copy and the filter without it had cost none in an earlier pair (1,037 against 1,005). So **servers keep the usual priority**: it was added in `9af68f53`, and removed by "Leave servers at the usual priority".
+A server on a machine of its own has no such neighbours, and gains nothing either way. Twelve further runs had up to half of the CPU stolen, and are left out.
 
 ## What lost
 
@@ -64,10 +72,10 @@ A server on a machine of its own has no such neighbours, and gains nothing eithe
 ## The floors
 
 - **On disk.** With three voters a commit needs all three logs. Each is busy over nine tenths of the time, so a write waits for the rest of one round at the leader, for the longer of two such rests at the followers, and for one round: about 2.2 rounds.
-  A round is the longer of two syncs, and a commit takes the slowest of three. So 2.5 mean syncs needs syncs that hardly vary. We measure 4.2 at nice -10, and 4.6 at -4.
+  A round is the longer of two syncs, and a commit takes the slowest of three. So 2.5 mean syncs needs syncs that hardly vary. We measure 4.2 at nice -10, and about 6 at the usual priority.
 - **A small append** takes one sync of its own, for data and journal together, and waits for the one under way: 1.4 ms, or 1.7 syncs. Nothing else is in series, so nothing was changed.
 - **CPU.** A metadata server's profile is flat. A third is system calls, mostly writes to sockets and syncs, and no function of ours has over 2%. A file made 20 calls in these runs, 11 of them `GetAttr`, and 4.4 transactions. Only fewer of those can halve it.
 
 ## Next
 
-Measure the priority again once the mounts cost less, since commits will then set the rate. On a farm, read the stages first: `peers` less `log` is the network and the followers' queues. [Sending data with its publication](data-with-publication.md) is designed.
+Try the priority again once the mounts cost less, since commits will then set the rate. On a farm, read the stages first: `peers` less `log` is the network and the followers' queues. [Sending data with its publication](data-with-publication.md) is designed.
