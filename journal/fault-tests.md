@@ -405,3 +405,14 @@ Only the first was seen to fail. The others were judged by reading.
 | `killed-unsynced-unseen-write-is-whole` | `quick` | It provokes a race between a write and a kill. |
 
 Two older cases gave no verdict in that same run, and are still listed. `plain-write-beside-a-dirty-page-survives` took over 120 s on Linux 6.1. In `killed-long-write-through-pages-leaves-no-part`, each call was over before its kill.
+
+## Two tests that the checks at `ad4eec9` failed
+
+Nobody but their author has read these changes.
+
+| Test | Change |
+|---|---|
+| `killed-long-write-through-pages-leaves-no-part` | It gave no verdict in four runs of four. It killed its writer once a `stat` showed the file growing, but a `stat` now waits for the whole call, about 0.1 s. So it kills once the writer has slept eight times in the call. The judgement is unchanged: it holds in six runs of six, and at `0d7faa3` 3 of 3 calls are left in part. |
+| `TestNoConfirmedPieceIsLostWhileServersComeAndGo` | Seed 8 failed in about one repeat of five, with a piece intact on three servers. A move had begun just after `status` said that all was healed. We did not trace which rule began it. Too few copies still fail at once. Too many now wait once more for health, and must then be exact. 96 of 96 repeats pass. |
+
+`overload-holds-no-election` held 3 of 3 at `98c292b`, and failed 5 of 6 after this work on commits and overload. **That is an open regression,** and is listed as one. The suspects are the moving of leads by service time, and the rule that a slow note is a stall.

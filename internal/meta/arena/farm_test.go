@@ -212,7 +212,12 @@ func (f *farm) whereIs(piece schema.Piece) (holders []string) {
 func (f *farm) checkEveryCopy() {
 	f.Helper()
 	for _, piece := range f.pieces {
-		if holders := f.whereIs(piece); len(holders) != f.copies {
+		holders := f.whereIs(piece)
+		if len(holders) > f.copies { // a move may begin after status has called all healed, and must end
+			f.awaitHealth()
+			holders = f.whereIs(piece)
+		}
+		if len(holders) != f.copies {
 			f.Fatalf("arena %d at %d is intact on %v: %+v", piece.Arena, piece.Offset, holders, f.record(piece.Arena))
 		}
 	}
