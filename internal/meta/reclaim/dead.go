@@ -63,7 +63,7 @@ type deadRows struct {
 	signed, unsigned []kv.Key
 }
 
-// readDead leaves for the checker any row that does not decode, or whose piece still has an Owner.
+// readDead leaves for the checker any row that does not decode, or whose piece is still owned.
 func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []kv.Key) (*deadRows, error) {
 	snapshot, err := r.store.Snapshot(ctx, p)
 	if err != nil {
@@ -75,7 +75,7 @@ func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []kv
 	for _, k := range keys {
 		arena, value := schema.Number[paddock.ArenaID](k, 0), view.Get(k)
 		piece, ok := RangeOf(k, value)
-		if !ok || view.Get(schema.OwnerKey(p, arena, piece.From)) != nil {
+		if !ok || len(view.Scan(ownersWithin(p, arena, piece), 1)) > 0 {
 			continue
 		}
 		if !isSigned(k, value) {
@@ -89,6 +89,11 @@ func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []kv
 		last.Ranges, dead.signed = append(last.Ranges, piece), append(dead.signed, k)
 	}
 	return dead, view.Err()
+}
+
+// ownersWithin returns the rows that keep a dead piece. After a split, fsck can give a file any part of one.
+func ownersWithin(p paddock.Partition, arena paddock.ArenaID, piece block.Range) kv.Range {
+	return kv.Range{From: schema.OwnerKey(p, arena, piece.From), To: schema.OwnerKey(p, arena, piece.To)}
 }
 
 // leaveToSweeps asks for sweeps in place of rows whose word cannot be taken, since a sweep gathers

@@ -109,3 +109,19 @@ func TestTheBytesOfAnUnsignedDeadRowComeBack(t *testing.T) {
 		awaitLive(c, promptly, 0)
 	})
 }
+
+// After a restore, fsck can give a file a part of a piece whose Dead row is still pending.
+func TestADeadPieceIsKeptWhileAFileHasAPartOfIt(t *testing.T) {
+	run(t, func(c *sim.Cluster, writer, reader *sim.Mount) {
+		c.Must(writer.WriteFile("first", contents(2, 5000)))
+		c.Must(writer.WriteFile("published", contents(1, 5000)))
+		c.Tamper(paddock.Control, func(tx kv.Tx) {
+			part := schema.Scan[schema.Owner](tx, schema.Owners.In(paddock.Control), 2)[1].Key
+			k := schema.DeadKey(paddock.Control, schema.Number[paddock.ArenaID](part, 0), schema.Number[uint64](part, 1)-1)
+			schema.Put(tx, k, schema.SignedDead(k, 5001))
+		})
+		time.Sleep(promptly)
+		expectStored(c, 10000)
+		expectFile(c, reader, "published", contents(1, 5000))
+	})
+}

@@ -85,17 +85,17 @@ func (r *reclaimer) withoutOriginals(ctx context.Context, ids []paddock.ArenaID,
 }
 
 func (r *reclaimer) areStillDead(ctx context.Context, p paddock.Partition, in block.ArenaRanges) bool {
-	var keys []kv.Key
-	for _, piece := range in.Ranges {
-		keys = append(keys, schema.OwnerKey(p, in.Arena, piece.From))
-	}
-	if slices.Sort(keys); len(keys) == 0 {
+	if len(in.Ranges) == 0 {
 		return true
 	}
+	span := in.Ranges[0]
+	for _, piece := range in.Ranges {
+		span.From, span.To = min(span.From, piece.From), max(span.To, piece.To)
+	}
 	anyIsOwned := false
-	err := kv.ViewAll(ctx, r.store, kv.Range{From: keys[0], To: keys[len(keys)-1] + "\x00"}, func(k kv.Key, _ []byte) {
-		_, isAmong := slices.BinarySearch(keys, k)
-		anyIsOwned = anyIsOwned || isAmong
+	err := kv.ViewAll(ctx, r.store, ownersWithin(p, in.Arena, span), func(k kv.Key, _ []byte) {
+		offset := schema.Number[uint64](k, 1)
+		anyIsOwned = anyIsOwned || slices.ContainsFunc(in.Ranges, func(piece block.Range) bool { return piece.From <= offset && offset < piece.To })
 	})
 	return err == nil && !anyIsOwned
 }
