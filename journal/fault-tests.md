@@ -416,3 +416,13 @@ Nobody but their author has read these changes.
 | `TestNoConfirmedPieceIsLostWhileServersComeAndGo` | Seed 8 failed in about one repeat of five, with a piece intact on three servers. A move had begun just after `status` said that all was healed. We did not trace which rule began it. Too few copies still fail at once. Too many now wait once more for health, and must then be exact. 96 of 96 repeats pass. |
 
 `overload-holds-no-election` held 3 of 3 at `98c292b`, and failed 5 of 6 after this work on commits and overload. **That is an open regression,** and is listed as one. The suspects are the moving of leads by service time, and the rule that a slow note is a stall.
+
+## A dead piece of which a file has a part
+
+The fourth reading's possible loss was real. `TestADeadPieceIsKeptWhileAFileHasAPartOfIt` plants such a row, and the file's bytes were discarded. Both checks now look for an Owner anywhere in the piece. The test covers `readDead`, and not `areStillDead`.
+Each dead piece now costs a scan where it cost a point read, which has not been timed.
+
+## Speed work and the order of the rules
+
+Speed work was to begin once every known loss had an end. It landed after that, but four pieces were written earlier, on branches: leased names, fewer calls, inputs in the page cache, and the shorter commits. The disk cache and the work on overload landed earlier.
+A second reading then found that three of those ends were not proofs, since an error or a cure exists, and two more wrong answers were found on stopped mounts. All five are open, and in the README. **They go ahead of further speed work.**

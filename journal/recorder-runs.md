@@ -55,3 +55,9 @@ This covers [the changes](fault-tests.md#tests-that-changed-with-format-6) for r
 - One promise is weaker. A restore on the farm's own machines used to need no authority, and now keeps mounts out until one comes. `second-restore-needs-no-authority` holds only because it mounts nothing.
 - `lost-lock-bars-a-map-beside-a-reopened-file`, which is new with this format, was changed to let its bystander die of `SIGBUS`. Its author had not listed that.
 - `changed-mode-binds-without-handles` and `new-task-with-an-old-number-may-write-without-ptrace` went together with their controls, and have no twin for an ordinary mount.
+
+## Seeds 7201 to 7213
+
+These ran on six builds from `97d6e3c` to `dd5cf61`, in all three forms, on an overloaded machine. None lost anything. Two held outright, and nine failed only by needless errors or waits, most of them after a mapper's death.
+Seeds 7207 and 7212 each report one change that took effect after a fence. Both were an `input.set` that began on a paused mount, and ended 0.5 and 2.2 s after its rejoin. That operation begins with a `stat`, which waits out the pause, so the change probably began after the rejoin.
+The record has no time for the change itself, so **this is unresolved**. Seed 7207 also has an `EROFS` 8 s after a rejoin, which is not explained.

@@ -21,3 +21,20 @@ The host had other tenants, and was busiest during MooseFS's first turn and Padd
 Before Linux 7.3 a mount in a PID namespace of its own [lends no directory to the kernel](../../docs/caching.md#in-the-kernel), and is no faster than the last release: about 1,300 files a second on the main job.
 
 The other loads, CephFS and JuiceFS have not been compared on this release. [main-job.md](../decisions/main-job.md) has the steps that led here.
+
+## At `e046175`, as root
+
+**Both aims are missed.** Every run is given, in order, and ratios are of medians. Neither system gave an error or a wrong answer.
+
+| | Paddock | MooseFS | Ratio | Aim |
+|---|---|---|---|---|
+| Main job, files/s | 1,491 / 1,380 / 1,443 | 2,382 / 2,422 / 2,354 | **0.61** | 3 |
+| its slowest 1%, ms | 126 / 139 / 131 | 83 / 80 / 81 | | |
+| Job start, tasks/s | 127 / 118 / 108 | 320 / 315 / 255 | **0.37** | 4 |
+| its slowest 1%, ms | 2,054 / 2,554 / 2,657 | 514 / 524 / 968 | | |
+| Processor time that the host withheld, s | 5 / 16 / 34 | 3 / 4 / 43 | | |
+
+Paddock (`e046175`) and Debian's MooseFS took turns on one virtual machine that ran nothing else: 32 cores of an AMD EPYC, with Linux 6.18.
+Each had 32 mounts with 4 writers each, which ran as root, for 10 s a load. A turn was this, with either name, and drew its own seed:
+
+    sudo SYSTEMS=Paddock LOADS="render jobstart" ROUNDS=1 compare/run
