@@ -64,11 +64,7 @@ func (s *Store) newTicket() ticket { return ticket{time.Now().UnixNano(), s.nonc
 
 func (t *tx) attempt(fn func(kv.Tx) error, mayChange bool) error {
 	t.reset()
-	var given kv.Tx = t
-	if wrap := t.store.config.Wrap; wrap != nil && mayChange {
-		given = wrap(t)
-	}
-	result := fn(given)
+	result := fn(t)
 	switch {
 	case t.broken != nil:
 		return t.broken

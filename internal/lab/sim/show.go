@@ -17,7 +17,6 @@ import (
 	"github.com/paddockfs/paddock/internal/client/trash"
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/acl"
-	past "github.com/paddockfs/paddock/internal/fs/history"
 )
 
 const (
@@ -35,8 +34,6 @@ type show struct {
 	*schedule
 	keep              time.Duration // zero if there is no trash
 	hasACL, hasBackup bool
-	// images are what the snapshots showed when they were new.
-	images map[past.Number]image
 
 	mu    sync.Mutex
 	saves map[string]*save // by label
@@ -111,8 +108,6 @@ func (w *show) run() (stop func()) {
 		repeat(w.admitAndDismiss)
 	}
 	repeat(w.shuffle)
-	w.images = map[past.Number]image{}
-	repeat(w.takeSnapshot)
 	if w.hasQuotas() {
 		repeat(w.limit)
 	}

@@ -28,7 +28,6 @@ func (w *show) judge(confirmedBy time.Time) {
 	w.log.Info("JUDGED THE SHOW", "saves", len(w.saves), "found", len(found))
 	w.CheckTotals(showDir)
 	w.close()
-	w.judgeSnapshots()
 }
 
 func (w *show) gather(dir string, found map[string]paddock.Inode) {
