@@ -1,6 +1,6 @@
 # Snapshots: the design, and the state of the work
 
-**There are no snapshots in this release.** The layer that keeps old values of keys is written and tested, on the branch `studio`. It is not on `main`, since nothing yet keeps the pieces that old extents name, and nothing shows a snapshot on a mount.
+**There are no snapshots in this release.** The layer that keeps old values of keys is written and tested, in commit `48cdbc19`. Commit `ac11ac83` took it out again, since nothing yet keeps the pieces that old extents name, and nothing shows a snapshot on a mount.
 
 ## The problem
 
@@ -16,7 +16,7 @@ A snapshot must be one instant across all partitions, take under a second at any
 
 ## What is built
 
-`internal/fs/history` on that branch keeps invariants 2 and 3. It wraps a `kv.Tx`, so the rules of `namespace` need not change to write or to read.
+`internal/fs/history` in that commit keeps invariants 2 and 3. It wraps a `kv.Tx`, so the rules of `namespace` need not change to write or to read.
 
 | Part | What it does |
 |---|---|
@@ -27,7 +27,7 @@ A snapshot must be one instant across all partitions, take under a second at any
 
 Its tests compare every snapshot and every difference with a model while snapshots are deleted in random order, and move entries between partitions while snapshots are taken.
 
-On that branch the store wraps every `Update` in `Keeping`, so no background writer can miss it, and the simulation's `features` mix takes, deletes and prunes snapshots under its faults.
+In that commit the store wraps every `Update` in `Keeping`, so no background writer can miss it, and the simulation's `features` mix takes, deletes and prunes snapshots under its faults.
 Once everything has been deleted, each listed snapshot must show the rows that it showed when new, with no dangling entry or link, and extents that add up. 80 seeds passed, and one failed as it should with the saving of deletes patched out.
 That judges metadata only: the bytes that the extents name are still freed. Nor is a snapshot yet compared with the recorded history of calls.
 
