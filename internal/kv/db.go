@@ -31,7 +31,8 @@ type Gate interface {
 	// no longer see their old values without waiting, or the change is known to have failed.
 	// It may do so a few seconds later, to keep the keys for another attempt (gate.go).
 	// Origin is whatever store.WithOrigin put in the context of the Update.
-	Enter(ctx context.Context, p paddock.Partition, keys []Key, origin uint64) (leave func(), err error)
+	// Term is closed when the term of leadership ends, and no wait may outlast it.
+	Enter(ctx context.Context, term <-chan struct{}, p paddock.Partition, keys []Key, origin uint64) (leave func(), err error)
 }
 
 type clockKey struct{}

@@ -46,7 +46,7 @@ func (l *leader) enterGate(ctx context.Context, p *part, origin uint64) (entered
 		keys[i] = p.Changes[i].Key
 	}
 	entered = pass{id: p.passID(), since: time.Now()}
-	if entered.leave, err = gate.Enter(ctx, p.Partition, keys, origin); err != nil {
+	if entered.leave, err = gate.Enter(ctx, l.ctx.Done(), p.Partition, keys, origin); err != nil {
 		return pass{}, err
 	}
 	if earlier := l.endStay(entered.id); earlier != nil {

@@ -20,7 +20,7 @@ type busyGate struct {
 	inside atomic.Int32
 }
 
-func (g *busyGate) Enter(_ context.Context, _ paddock.Partition, keys []kv.Key, _ uint64) (func(), error) {
+func (g *busyGate) Enter(_ context.Context, _ <-chan struct{}, _ paddock.Partition, keys []kv.Key, _ uint64) (func(), error) {
 	if !slices.Contains(keys, g.key) {
 		return func() {}, nil
 	}

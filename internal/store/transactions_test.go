@@ -396,7 +396,7 @@ type heldGate struct {
 	inside atomic.Int32
 }
 
-func (g *heldGate) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key, origin uint64) (func(), error) {
+func (g *heldGate) Enter(ctx context.Context, _ <-chan struct{}, p paddock.Partition, keys []kv.Key, origin uint64) (func(), error) {
 	if slices.ContainsFunc(keys, func(k kv.Key) bool { return k.Partition() != p }) {
 		return nil, errors.New("the gate was shown another partition's key")
 	}

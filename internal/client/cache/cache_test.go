@@ -54,8 +54,8 @@ func onFarm(t *testing.T, test func(*farm)) {
 }
 
 // Enter makes the farm the store's gate, so that the grantor can be replaced.
-func (f *farm) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key, origin uint64) (func(), error) {
-	return f.grantor.Enter(ctx, p, keys, origin)
+func (f *farm) Enter(ctx context.Context, term <-chan struct{}, p paddock.Partition, keys []kv.Key, origin uint64) (func(), error) {
+	return f.grantor.Enter(ctx, term, p, keys, origin)
 }
 
 func (f *farm) elect() {

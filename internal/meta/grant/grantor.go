@@ -123,7 +123,7 @@ func (g *Grantor) IsWaiting(p paddock.Partition) bool {
 }
 
 // Enter implements kv.Gate. It returns once no mount can still use the keys.
-func (g *Grantor) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key, origin uint64) (leave func(), err error) {
+func (g *Grantor) Enter(ctx context.Context, term <-chan struct{}, p paddock.Partition, keys []kv.Key, origin uint64) (leave func(), err error) {
 	cacheable := spoiledBy(keys)
 	if len(cacheable) == 0 {
 		return func() {}, nil
@@ -135,6 +135,8 @@ func (g *Grantor) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key,
 		}
 		select {
 		case <-opened:
+		case <-term:
+			return nil, paddock.ErrNotLeader
 		case <-time.After(time.Second):
 			return nil, fmt.Errorf("the grants of partition %d are not known here: %w", p, paddock.ErrNotLeader)
 		case <-ctx.Done():

@@ -49,10 +49,10 @@ func striking(ctx context.Context, table schema.Table) context.Context {
 }
 
 // Enter implements kv.Gate.
-func (l *Lookout) Enter(ctx context.Context, p paddock.Partition, keys []kv.Key, origin uint64) (leave func(), err error) {
+func (l *Lookout) Enter(ctx context.Context, term <-chan struct{}, p paddock.Partition, keys []kv.Key, origin uint64) (leave func(), err error) {
 	leave = func() {}
 	if l.next != nil {
-		if leave, err = l.next.Enter(ctx, p, keys, origin); err != nil {
+		if leave, err = l.next.Enter(ctx, term, p, keys, origin); err != nil {
 			return nil, err
 		}
 	}
