@@ -70,6 +70,8 @@ type ClaimReply struct{ Ready bool }
 type RecallsRequest struct {
 	Partition paddock.Partition
 	Epoch     paddock.Epoch
+	// Again says that the last attempt got no reply. That may have had news, so this one is answered at once.
+	Again bool
 }
 
 // A RecallsReply repeats each recall until the delegation is released, so a reply may be lost.

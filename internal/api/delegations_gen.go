@@ -352,8 +352,8 @@ func (z *RecallsReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RecallsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -364,6 +364,7 @@ func (z *RecallsRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Epoch")
 		return
 	}
+	o = msgp.AppendBool(o, z.Again)
 	return
 }
 
@@ -392,6 +393,14 @@ func (z *RecallsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Again, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Again")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -406,6 +415,6 @@ func (z *RecallsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RecallsRequest) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + z.Epoch.Msgsize()
+	s = 1 + z.Partition.Msgsize() + z.Epoch.Msgsize() + msgp.BoolSize
 	return
 }

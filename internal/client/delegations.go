@@ -203,17 +203,23 @@ func (d delegate) Delegate(ctx context.Context, inode paddock.Inode, mode delega
 }
 
 func (d delegate) Claim(ctx context.Context, inode paddock.Inode, mode delegation.Mode) (ready bool, err error) {
-	reply, err := longPoll(ctx, d, inode.Partition(), api.Claim, &api.ClaimRequest{Inode: inode, Epoch: d.lease.Epoch(), Mode: mode})
+	reply, err := longPoll(ctx, d, inode.Partition(), api.Claim, func(bool) *api.ClaimRequest {
+		return &api.ClaimRequest{Inode: inode, Epoch: d.lease.Epoch(), Mode: mode}
+	})
 	return err == nil && reply.Ready, err
 }
 
 func (d delegate) Recalls(ctx context.Context, p paddock.Partition) (*api.RecallsReply, error) {
-	return longPoll(ctx, d, p, api.Recalls, &api.RecallsRequest{Partition: p, Epoch: d.lease.Epoch()})
+	return longPoll(ctx, d, p, api.Recalls, func(again bool) *api.RecallsRequest {
+		return &api.RecallsRequest{Partition: p, Epoch: d.lease.Epoch(), Again: again}
+	})
 }
 
-func longPoll[Request, Reply any](ctx context.Context, d delegate, p paddock.Partition, m wire.Method[Request, Reply], request *Request) (reply *Reply, err error) {
+func longPoll[Request, Reply any](ctx context.Context, d delegate, p paddock.Partition, m wire.Method[Request, Reply], request func(again bool) *Request) (reply *Reply, err error) {
+	again := false
 	err = d.router.DoHeld(ctx, p, longPollHold, func(ctx context.Context, leader *wire.Client) (err error) {
-		reply, err = m.Call(ctx, leader, request)
+		reply, err = m.Call(ctx, leader, request(again))
+		again = true
 		return err
 	})
 	return reply, d.lease.Notice(err)

@@ -161,7 +161,11 @@ func (a *Arbiter) recalls(ctx context.Context, r *api.RecallsRequest) (*api.Reca
 	if err := a.viewAs(kv.TrustingClocks(ctx), r.Partition, r.Epoch, func(kv.Tx) error { return nil }); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, a.lease/pollsPerLease)
+	hold := a.lease / pollsPerLease
+	if r.Again {
+		hold = 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, hold)
 	defer cancel()
 	return &api.RecallsReply{Inodes: q.awaitRecalls(ctx, r.Epoch), GoodFor: api.DelegationsGoodFor(a.lease)}, nil
 }
