@@ -4,10 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
-	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/lab/clustertest"
 	"github.com/paddockfs/paddock/internal/net/credential"
@@ -23,7 +23,7 @@ type farmApart struct {
 
 func startFarmApart(t *testing.T, meta string) farmApart {
 	f := farmApart{clustertest.Start(t, "--mounts", "0", "--meta", meta, "--block", "1", "--partitions", "1"), t}
-	f.Must("credential", "issue", "stolen")
+	f.Must("credential", "issue", "--role", "admin", "stolen")
 	f.moveAuthority("", ".afar")
 	return f
 }
@@ -63,42 +63,42 @@ func (f farmApart) move(from, to string) {
 	must(f.t, os.Rename(filepath.Join(f.Dir(), from), filepath.Join(f.Dir(), to)))
 }
 
-// awaitMounts waits until every server gives a mount's credential the verdict.
-func (f farmApart) awaitMounts(admitted bool) {
+// wantShut checks that the servers refuse every role, and say what to run. Those on blank disks have nothing to protect.
+func (f farmApart) wantShut(blank ...string) {
 	f.t.Helper()
-	network, err := credential.NewNetwork(f.CredentialPath(cluster.MountName))
-	must(f.t, err)
 	for _, n := range f.Nodes {
-		clustertest.Eventually(f.t, n.Name+" has judged its revocations", func() bool {
-			client := wire.NewClient(network, n.Addr)
-			defer client.Close()
-			_, err := credential.Exchange.Call(f.t.Context(), client, &credential.Revocations{})
-			return admitted && err == nil || !admitted && errors.Is(err, credential.ErrIncomplete)
-		})
+		for _, name := range []string{cluster.MountName, cluster.AdminName, "meta1"} {
+			clustertest.Eventually(f.t, n.Name+" refuses "+name, func() bool {
+				err := f.exchange(name, n.Addr)
+				if err == nil && slices.Contains(blank, n.Name) {
+					return true
+				} else if err == nil {
+					f.t.Fatalf("%s admits %s", n.Name, name)
+				}
+				return errors.Is(err, credential.ErrIncomplete) || n.Role == cluster.RoleBlock // which hangs up until it has heard of two lists
+			})
+		}
+	}
+	if said := f.Run("status"); !strings.Contains(said.Stdout+said.Stderr, "where the authority is") {
+		f.t.Errorf("status gave %+v", said)
 	}
 }
 
-// wantShut checks that the servers work, refuse every mount, and say what to run.
-func (f farmApart) wantShut() {
-	f.t.Helper()
-	f.AwaitHealth()
-	f.awaitMounts(false)
-	if said := f.Run("status"); !strings.Contains(said.Stdout, "where the authority is") {
-		f.t.Errorf("status gave %+v", said)
-	}
-	network, err := credential.NewNetwork(f.CredentialPath(cluster.AdminName))
+func (f farmApart) exchange(name, addr string) error {
+	network, err := credential.NewNetwork(f.CredentialPath(name))
 	must(f.t, err)
-	client := wire.NewClient(network, f.Node("meta1").Addr)
+	client := wire.NewClient(network, addr)
 	defer client.Close()
-	if _, err := api.Join.Call(f.t.Context(), client, &api.JoinRequest{Name: "desk"}); !errors.Is(err, credential.ErrIncomplete) {
-		f.t.Errorf("an administrator's mount was told %v", err)
-	}
+	_, err = credential.Exchange.Call(f.t.Context(), client, &credential.Revocations{})
+	return err
 }
 
 func (f farmApart) wantOpen() {
 	f.t.Helper()
 	f.AwaitHealth()
-	f.awaitMounts(true)
+	for _, n := range f.Nodes {
+		clustertest.Eventually(f.t, n.Name+" admits mounts", func() bool { return f.exchange(cluster.MountName, n.Addr) == nil })
+	}
 }
 
 func (f farmApart) wantRevoked() {
@@ -110,7 +110,7 @@ func (f farmApart) wantRevoked() {
 	}
 }
 
-func TestCopiesOnNewMachinesAdmitNoMountUntilTheAuthorityHasReachedThem(t *testing.T) {
+func TestCopiesOnNewMachinesAdmitNobodyUntilTheAuthorityHasReachedThem(t *testing.T) {
 	t.Parallel()
 	f := startFarmApart(t, "3")
 	f.restartAfter(func() { copyOver(t, f.Cluster, "data", "backup") })
@@ -121,9 +121,9 @@ func TestCopiesOnNewMachinesAdmitNoMountUntilTheAuthorityHasReachedThem(t *testi
 		f.remove("joined")
 		f.remove("data/meta3")
 	})
-	f.wantShut()
-	f.restartAfter(func() {}) // they have notes of their own by now
-	f.wantShut()
+	f.wantShut("meta3")
+	f.restartAfter(func() {})
+	f.wantShut("meta3")
 	f.withAuthority("status")
 	f.wantOpen()
 	f.wantRevoked()
@@ -131,7 +131,7 @@ func TestCopiesOnNewMachinesAdmitNoMountUntilTheAuthorityHasReachedThem(t *testi
 	f.wantOpen()
 }
 
-func TestCopiesOnFormerMachinesAdmitNoMount(t *testing.T) {
+func TestCopiesOnFormerMachinesAdmitNobody(t *testing.T) {
 	t.Parallel()
 	f := startFarmApart(t, "1")
 	f.restartAfter(func() { copyOver(t, f.Cluster, "joined", "former") }) // the farm moves, with its notes
@@ -153,18 +153,35 @@ func TestEveryRestoreWaitsForTheAuthority(t *testing.T) {
 		f.move("backup", "data")
 		f.move("former", "joined")
 	})
-	if said := f.Run("restore"); said.Code != 0 || !strings.Contains(said.Stderr, "where the authority is") {
-		t.Fatalf("the restore gave %+v", said)
+	for _, name := range []string{"stolen", cluster.AdminName} {
+		if said := f.Run("restore", "--credential", f.CredentialPath(name)); said.Code == 0 || !strings.Contains(said.Stderr, "where the authority is") {
+			t.Fatalf("the restore by %s gave %+v", name, said)
+		}
 	}
 	f.wantShut()
 	f.withAuthority("restore")
 	f.wantOpen()
 	f.wantRevoked()
-	f.Must("restore")
-	if !strings.Contains(f.Run("status", "--json").Stdout, "awaits_authority") {
+	f.restartAfter(func() {})
+	f.wantOpen()
+	if said := f.Run("restore"); said.Code == 0 {
 		t.Error("a second restore did not wait for the authority")
 	}
 	f.Must("restore", "--forget-revocations")
+	f.wantOpen()
+}
+
+// The revoked server was hung up on, so it never heard of its revocation, and vouches for a list without it.
+func TestOneServersWordDoesNotClearCopies(t *testing.T) {
+	t.Parallel()
+	f := startFarmApart(t, "3")
+	f.restartAfter(func() {
+		f.remove("joined/meta1")
+		f.remove("joined/meta2")
+	})
+	clustertest.Eventually(t, "meta3 admits callers", func() bool { return f.exchange(cluster.AdminName, f.Node("meta3").Addr) == nil })
+	f.wantShut("meta3", "block1")
+	must(t, os.WriteFile(filepath.Join(f.DataPath("meta1"), credential.ForgetFile), nil, 0o600))
 	f.wantOpen()
 }
 

@@ -36,7 +36,7 @@ func newMetaCommand() *cobra.Command {
 			ctx := command.Context()
 			return s.run(ctx, cluster.RoleMeta, func(self cluster.Server, network wire.Network) error {
 				peers := newPeerFile(s.data)
-				s.network.Addr = self.Addr
+				s.network.Addr, s.network.Forgets = self.Addr, s.forgets
 				s.network.Discover = func(ctx context.Context, other *wire.Client) ([]string, error) {
 					return peers.note(s.discover(ctx, other))
 				}

@@ -22,7 +22,7 @@ const survivorTimeout = 15 * time.Second
 // openBlockServers follows a salvage. If only one metadata server runs, block servers that have restarted are waiting for a second.
 // The salvage stands whatever happens here, so a failure is only told.
 func (c *console) openBlockServers(ctx context.Context) {
-	if c.spreadNotedRevocations(ctx).BarsMounts() { // the salvage may have taken an old disk
+	if c.spreadNotedRevocations(ctx).awaitAuthority() { // the salvage may have taken an old disk
 		warnOfIncompleteRevocations()
 	}
 	views := c.memberViews(ctx)
@@ -69,11 +69,15 @@ func (c *console) nameSurvivor(ctx context.Context, name, addr string) error {
 
 // passOnNotedRevocations sees that a server which may have been down at a revocation knows of all that the authority has noted.
 func (c *console) passOnNotedRevocations(ctx context.Context, addr string) error {
-	paths, err := notedRevocationPaths(c.config)
-	if err != nil || len(paths) == 0 {
-		return err
+	damage := c.readNotedRevocations()
+	if len(c.network.Revocations().List) == 0 {
+		return damage
 	}
-	var damage error
+	return errors.Join(c.network.Compare(ctx, c.pool.To(addr)), damage)
+}
+
+func (c *console) readNotedRevocations() error {
+	paths, damage := notedRevocationPaths(c.config)
 	for _, path := range paths {
 		noted, err := readRevocation(path)
 		if err == nil {
@@ -83,5 +87,5 @@ func (c *console) passOnNotedRevocations(ctx context.Context, addr string) error
 			damage = fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	return errors.Join(c.network.Compare(ctx, c.pool.To(addr)), damage)
+	return damage
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/net/credential"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -62,7 +63,7 @@ func (o *order) give(ctx context.Context, work func(context.Context, *console) e
 func (c *console) hearsAnyServer(ctx context.Context) bool {
 	for began := time.Now(); time.Since(began) < reachTimeout; {
 		running := cluster.WithRole(c.config.Residents(), cluster.RoleMeta)
-		if _, err := reach(ctx, c.config, c.pool); err == nil || refusal(err) || len(cluster.Stopped(running)) < len(running) || !wait.For(ctx, 100*time.Millisecond) {
+		if _, err := reach(ctx, c.config, c.pool); err == nil || refusal(err) || errors.Is(err, credential.ErrIncomplete) || len(cluster.Stopped(running)) < len(running) || !wait.For(ctx, 100*time.Millisecond) {
 			return true
 		}
 	}

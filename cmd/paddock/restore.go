@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/paddockfs/paddock/internal/meta/backup"
+	"github.com/paddockfs/paddock/internal/net/credential"
 	"github.com/paddockfs/paddock/internal/store/host"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -42,7 +43,7 @@ from those that they have, and gives up all that came later. Stop every node, pu
 the servers, and run it. It needs a majority of each partition's servers; the others are refilled when
 they start. A mount that was left running refuses every call until it is mounted again.
 It first reads every file. If the copies lack anything, it names them and changes nothing.
-Run it where the authority is. Elsewhere the servers admit no mount until some command has been run there.`,
+Run it where the authority is, since the servers must be told what was revoked after the backup.`,
 		Example: "  paddock restore --dir /etc/paddock",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -75,7 +76,7 @@ Run it where the authority is. Elsewhere the servers admit no mount until some c
 	output.addFlags(command)
 	command.Flags().StringVar((*string)(&options.to), "to", "", "if the servers were stopped during a backup, whether to go back to its beginning or keep all that they have: `backup|latest`")
 	command.Flags().BoolVar(&options.acceptLoss, "accept-loss", false, "go back to a backup although the running block servers lack some of its data")
-	command.Flags().BoolVar(&options.forgetRevocations, "forget-revocations", false, "admit mounts without the authority's notes of what was revoked after the backup")
+	command.Flags().BoolVar(&options.forgetRevocations, "forget-revocations", false, "do without the authority's notes of what was revoked after the backup; servers on other machines need the file "+credential.ForgetFile+" in their data directories")
 	command.Flags().StringToStringVar(&options.blocks, "block", nil, "where a block server that is not in cluster.json has moved to: `NAME=HOST:PORT`")
 	return command
 }
@@ -96,26 +97,19 @@ func (c *console) restore(ctx context.Context, options restoreOptions, extend fu
 			fmt.Fprintf(os.Stderr, "Checked %s of the files.\n", humanize.IBytes(bytes))
 		}
 	}
-	remind := func(ctx context.Context, addr string) { c.passOnNotedRevocations(ctx, addr) } // readmitMounts repeats it, and reports a failure
-	restored, err := host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: options.to, CheckData: data.Check, Prepare: remind})
-	if err == nil {
-		c.readmitMounts(ctx, restored.Addrs, options.forgetRevocations)
-	}
-	return restored, err
-}
-
-// readmitMounts tries every server, since they may be stopped before they have compared their lists. The restore stands whatever happens here.
-func (c *console) readmitMounts(ctx context.Context, addrs []string, forgetRevocations bool) {
-	isAnyComplete := false
-	for _, addr := range addrs {
-		state, err := c.completeRevocations(ctx, addr, forgetRevocations)
-		if isAnyComplete = isAnyComplete || state.Complete; err != nil {
-			fmt.Fprintf(os.Stderr, "The server at %s could not be told of every revocation: %v\n", addr, err)
+	if options.forgetRevocations {
+		if err := c.forgetRevocations(); err != nil {
+			return nil, err
 		}
 	}
-	if !isAnyComplete {
-		warnOfIncompleteRevocations()
+	restored, err := host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: options.to, CheckData: data.Check, Prepare: c.prepareForRestore})
+	if err == nil {
+		// The servers store that their lists are complete, and may be stopped as soon as this returns. The restore stands whatever happens here.
+		if c.prepareForRestore(ctx, restored.Addrs) != nil {
+			warnOfIncompleteRevocations()
+		}
 	}
+	return restored, err
 }
 
 // refuseIfInUse keeps a restore that was aimed at the wrong filesystem from ending its mounts.

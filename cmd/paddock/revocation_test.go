@@ -85,11 +85,11 @@ func TestARestoreBringsBackNoRevokedCredential(t *testing.T) {
 			}
 			c.Restart("meta1", "block1")
 			addr := c.Node("meta1").Addr
-			clustertest.Eventually(t, "others are admitted", func() bool { return answers(t, c, cluster.AdminName, addr, route.GetMap) })
 			if onNewMachines {
 				must(t, os.Rename(note+".afar", note))
 				c.Must("restore", "--wait", "1m")
 			}
+			clustertest.Eventually(t, "others are admitted", func() bool { return answers(t, c, cluster.AdminName, addr, route.GetMap) })
 			if answers(t, c, "stolen", addr, route.GetMap) {
 				t.Error("the revoked credential was admitted")
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/net/credential"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/store/disk"
 )
@@ -61,8 +62,20 @@ func writeRevocations(path string, known *credential.Revocations) error {
 	return cluster.WriteFile(path, text, 0o600)
 }
 
-// admit keeps mounts out while the revocations are incomplete. An administrator's credential can mount too, and begins by joining.
+// forgets removes the operator's file, so that it counts once, and is in no later backup.
+func (s *server) forgets() bool {
+	return os.Remove(filepath.Join(s.data, credential.ForgetFile)) == nil
+}
+
+// admit keeps callers out while the server may have forgotten a revocation. An administrator's credential can mount too, and begins by joining.
 func (s *server) admit(peer wire.Peer, method uint16) error {
+	// A block server is a witness for blank metadata servers, which can vouch for nothing. It has had two of their lists by then.
+	if s.network.Wary && method == witness.ExchangeID {
+		return nil
+	}
+	if err := s.network.CheckCleared(method); err != nil {
+		return err
+	}
 	if peer.Role == paddock.RoleMount || peer.Role == paddock.RoleAdmin && method == api.Join.ID {
 		return s.network.CheckComplete()
 	}
@@ -75,7 +88,20 @@ type storeRegister struct{ *store.Store }
 // Completeness implements credential.Register.
 func (r storeRegister) Completeness() credential.Completeness {
 	gap := r.Gap()
-	return credential.Completeness{Known: gap.Judged, Complete: gap.Judged && !gap.Open, Incarnation: gap.Incarnation}
+	c := credential.Completeness{Known: gap.Judged, Complete: gap.Judged && !gap.Open, Incarnation: gap.Incarnation}
+	switch {
+	case !gap.Read:
+		c.Footing = credential.Unread
+	case !gap.Open:
+		c.Footing = credential.Sound
+	case !gap.Blank:
+		c.Footing = credential.Doubtful
+	case gap.Judged:
+		c.Footing = credential.NoRecord
+	default:
+		c.Footing = credential.Blank
+	}
+	return c
 }
 
 // Complete implements credential.Register.

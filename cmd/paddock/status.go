@@ -49,15 +49,15 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			margin := make(chan *arena.Margin, 1)
 			go func() { margin <- console.askMargin(inTime) }()
 			go func() { surveyed <- settled(command.Context(), console.survey) }()
-			if _, err := reach(command.Context(), console.config, console.pool); err != nil {
+			if _, err := console.reach(command.Context()); err != nil {
 				return err
 			}
 			revocations := console.spreadNotedRevocations(inTime)
 			status := <-surveyed
-			if !revocations.Known { // the servers may have judged their disks during the survey
+			if !revocations.isAnyComplete() { // the servers may have judged their disks during the survey
 				revocations = console.spreadNotedRevocations(inTime)
 			}
-			status.AwaitsAuthority = revocations.BarsMounts()
+			status.AwaitsAuthority = revocations.awaitAuthority()
 			trash := make(chan *trashStatus, 1)
 			go func() { trash <- console.trash(inTime) }()
 			speeds := make(chan []*speed.Reading, 1)
@@ -102,7 +102,7 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 		fmt.Fprintln(w, "All is well with the servers, but not with every mount.")
 	}
 	if s.AwaitsAuthority {
-		fmt.Fprintf(w, "! No mount can start: %s.\n", credential.Incomplete)
+		fmt.Fprintf(w, "! The authority is needed: %s.\n", credential.Incomplete)
 	}
 	if s.AwaitsRepair {
 		fmt.Fprintln(w, `! The metadata has gone back in time, so files may seem lost that have only moved. Delete none: stop every mount, and run "paddock fsck --repair".`)

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -103,6 +104,8 @@ type console struct {
 	network *credential.Network
 	pool    *wire.Pool
 	router  *route.Router
+	// replacing is held while damaged notes of revocations are replaced.
+	replacing sync.Mutex
 }
 
 // open returns a console that has yet to call anybody. The caller closes it.
@@ -123,7 +126,7 @@ func (t *target) open() (*console, error) {
 
 func newConsole(config *cluster.Config, network *credential.Network) *console {
 	pool := wire.NewPool(network)
-	return &console{config, network, pool, route.New(pool, config.MetaAddrs())}
+	return &console{config: config, network: network, pool: pool, router: route.New(pool, config.MetaAddrs())}
 }
 
 // connect is open, but returns only once some metadata server has answered.
@@ -132,7 +135,7 @@ func (t *target) connect(ctx context.Context) (*console, error) {
 	if err != nil {
 		return nil, err
 	}
-	view, err := reach(ctx, c.config, c.pool)
+	view, err := c.reach(ctx)
 	if err != nil {
 		c.close()
 		return nil, err
@@ -143,6 +146,16 @@ func (t *target) connect(ctx context.Context) (*console, error) {
 }
 
 func (c *console) close() { c.pool.Close() }
+
+// reach gives the authority's list to servers that all wait for it, if it can.
+func (c *console) reach(ctx context.Context) (*route.Map, error) {
+	view, err := reach(ctx, c.config, c.pool)
+	if errors.Is(err, credential.ErrIncomplete) {
+		c.spreadNotedRevocations(ctx)
+		return reach(ctx, c.config, c.pool)
+	}
+	return view, err
+}
 
 // reach asks every metadata server for its map, and returns the first to come.
 func reach(ctx context.Context, config *cluster.Config, pool *wire.Pool) (*route.Map, error) {

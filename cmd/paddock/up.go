@@ -239,6 +239,11 @@ func (u *up) awaitService(ctx context.Context, started []cluster.Node, isNew boo
 		if !isNew && status.awaitsOrder() {
 			return errors.New(status.Problems[0])
 		}
+		if slices.ContainsFunc(status.Servers, func(s serverStatus) bool { return s.Role == cluster.RoleMeta && !s.Up }) {
+			if all := console.spreadNotedRevocations(ctx); len(all) >= len(console.config.Meta) && all.isStuck() {
+				return errors.New(credential.Incomplete)
+			}
+		}
 		if !wait.For(ctx, 20*time.Millisecond) {
 			return fmt.Errorf("%w: %s", context.Cause(ctx), status.Problems[0])
 		}
@@ -247,7 +252,7 @@ func (u *up) awaitService(ctx context.Context, started []cluster.Node, isNew boo
 
 // admitMounts matters only to servers that were restored, or have lost their notes.
 func (u *up) admitMounts(ctx context.Context, c *console) error {
-	if !c.spreadNotedRevocations(ctx).BarsMounts() {
+	if !c.spreadNotedRevocations(ctx).awaitAuthority() {
 		return nil
 	}
 	if u.mounts > 0 {

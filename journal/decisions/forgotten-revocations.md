@@ -24,4 +24,17 @@ The new case `upgrade-keeps-every-kind-of-file` showed that, because it takes th
 **What it costs.** Every restore needs one command beside the authority, and so does an unattended start of all servers without their notes, as where `joined/` is made afresh at each boot.
 A server's start makes one more call to each metadata server, and writes the second copy of its revocations even if there are none, which tells it whether it can keep notes.
 
-**What it does not cover.** A revoked administrator or server is admitted meanwhile. Whole machines that go back with their notes cannot know, nor can copies of format 1, or of servers that could keep no notes.
+**Administrators and servers, later.** They were admitted meanwhile, with a proof that no server could do better. A second reader found that it held only because a credential was enough to restore.
+Now a server that doubts its disk admits nobody until it is *cleared* (`credential/clearance.go`): by the authority's list, signed with a challenge of that process; by a file that only its machine's operator can make; or by two servers.
+
+| Option | Outcome |
+|---|---|
+| Refuse servers until the list is complete | Not built. The list completes only after the witnesses have judged the disk, and they are servers. So the doubt is judged first from the disk and the note alone. |
+| One other server's word | Not built. A revoked server is hung up on before it hears of its revocation, and so honestly vouches for a list without it. |
+| A flag of `paddock meta` | Not built. It would stay in a unit's file for good. The file is removed when it is seen. |
+| Refuse callers on an empty disk too | Not built. `format` would need the authority, and the disk has nothing to lose until it is filled. |
+
+That costs a restore away from the authority, which is now refused, and a command beside the authority where an old disk or a lost note meets fewer than two sound servers, as in a farm of two.
+A block server acts as a witness before it is cleared, since `format` must hear from it. A revoked server could use that to make disks count as old, if two empty metadata servers have opened the block server.
+
+**What it does not cover.** Whole machines that go back with their notes cannot know, nor can copies of format 1, or of servers that could keep no notes.

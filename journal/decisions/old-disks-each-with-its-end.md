@@ -10,7 +10,7 @@ The known issues listed five, all known from reading.
 | Servers that could not write their notes, and copies of format 1 | Refusal. Such a server does not start. One whose note fails later acknowledges nothing. A disk whose note has no mark waits for the authority. |
 | A revoked administrator or server, while the list is incomplete | [Proof](../../docs/security.md#servers-that-may-have-forgotten-a-revocation). It assumes that a restore must work when the authority is lost. |
 
-[A second reader](../fault-tests.md#the-fourth-reading) found that the second proof holds, and that the last holds only for the present way to restore.
+[A second reader](../fault-tests.md#the-fourth-reading) found that the second proof holds, and that the last held only for the way to restore of that time. It has since been [cured](forgotten-revocations.md).
 
 ## What was weighed
 

@@ -11,15 +11,18 @@ import (
 )
 
 // Servers that run on copies cannot know what was revoked after the copies were made. So a server admits no mount while its list of
-// revocations is incomplete. The list becomes complete when the server has compared it with one that is, or when a command that runs
-// beside the authority has passed on the notes there. Administrators and servers are admitted meanwhile, since the command is one.
+// revocations is incomplete. The list becomes complete when the server has judged its disk, and has either compared the list with
+// one that is complete, or been given the authority's. Administrators and servers are needed before that; see clearance.go.
 
-// ErrIncomplete comes with paddock.ErrBusy, so mounts keep trying.
+// ErrIncomplete comes with paddock.ErrBusy, so callers keep trying.
 const ErrIncomplete = syscall.ENOKEY
 
+// ForgetFile is made in a server's data directory by an operator who does without the authority's list.
+const ForgetFile = "forget-revocations"
+
 // Incomplete says what an operator must do about it.
-const Incomplete = `the servers were restored, or run without their notes in joined/, so they admit no mount until they know what has been revoked; ` +
-	`run "paddock status" where the authority is or, if that is lost, "paddock restore --forget-revocations"`
+const Incomplete = `the servers were restored, or run on old disks or without their notes in joined/, so they refuse callers until they know what has been revoked; ` +
+	`run "paddock status" where the authority is or, if that is lost, make the file ` + ForgetFile + ` in each metadata server's data directory`
 
 var errIncomplete = incompleteError{}
 
@@ -30,6 +33,7 @@ func (incompleteError) Unwrap() []error { return []error{paddock.ErrBusy, ErrInc
 
 // A Register remembers whether a server's revocations are complete.
 type Register interface {
+	// Completeness fills in Known, Complete, Incarnation and Footing.
 	Completeness() Completeness
 	// Complete is told that they now hold all that is known in an incarnation of the filesystem.
 	Complete(incarnation uint64)
@@ -40,7 +44,7 @@ type RunRegister struct{ isComplete atomic.Bool }
 
 // Completeness implements Register.
 func (r *RunRegister) Completeness() Completeness {
-	return Completeness{Known: true, Complete: r.isComplete.Load()}
+	return Completeness{Known: true, Complete: r.isComplete.Load(), Footing: NoRecord}
 }
 
 // Complete implements Register.
@@ -48,13 +52,19 @@ func (r *RunRegister) Complete(uint64) { r.isComplete.Store(true) }
 
 func (n *Network) completeness() Completeness {
 	if n.Completion == nil {
-		return Completeness{Known: true, Complete: true}
+		return Completeness{Known: true, Complete: true, Cleared: true}
 	}
-	return n.Completion.Completeness()
+	c := n.Completion.Completeness()
+	c.Signed = n.clearance.isSigned.Load()
+	if c.Vouches() {
+		n.clearance.isGiven.Store(true)
+	}
+	c.Cleared = n.clearance.isGiven.Load()
+	return c
 }
 
-// BarsMounts is false for a server that has yet to judge its disk, since that has nothing to serve to them.
-func (c Completeness) BarsMounts() bool { return c.Known && !c.Complete }
+// BarsMounts is false for a server that has yet to judge its disk, and has no reason to doubt it, since that has nothing to serve to them.
+func (c Completeness) BarsMounts() bool { return c.Known && !c.Complete || c.BarsAll() }
 
 // CheckComplete fails while the server must admit no mount.
 func (n *Network) CheckComplete() error {
@@ -65,10 +75,24 @@ func (n *Network) CheckComplete() error {
 }
 
 func (n *Network) serveCompleteness(server *wire.Server) {
-	AskCompleteness.Handle(server, func(context.Context, *wire.Empty) (*Completeness, error) { return new(n.completeness()), nil })
-	DeclareComplete.Handle(server, func(_ context.Context, declared *Completeness) (*wire.Empty, error) {
-		return nil, n.complete(declared.Incarnation)
+	AskCompleteness.Handle(server, func(context.Context, *wire.Empty) (*Completeness, error) {
+		n.reconsider()
+		c := n.completeness()
+		c.Challenge = n.clearance.challenge
+		return &c, nil
 	})
+	giveList.Handle(server, func(_ context.Context, list *signedList) (*wire.Empty, error) { return nil, n.takeList(list) })
+}
+
+// reconsider acts on what has happened on this machine: the operator may have done without the authority, or the disk may have been judged.
+func (n *Network) reconsider() {
+	if n.Forgets != nil && n.Forgets() {
+		n.Log.Warn("the operator does without the authority's list, so credentials that were revoked after this disk was copied may be admitted")
+		n.clearance.isSigned.Store(true)
+	}
+	if c := n.completeness(); c.Signed && c.Known && !c.Complete {
+		n.complete(c.Incarnation) // the next call tries again
+	}
 }
 
 // complete sees first that a restart will not lose what has made the list complete.
@@ -91,7 +115,10 @@ func (n *Network) compareAndComplete(ctx context.Context, server *wire.Client) e
 	if err == nil {
 		err = n.Compare(ctx, server)
 	}
-	if err == nil && theirs.Complete {
+	if err == nil && theirs.Vouches() {
+		n.noteVoucher(server.Addr())
+	}
+	if err == nil && theirs.Complete && n.completeness().Cleared {
 		err = n.complete(theirs.Incarnation)
 	}
 	return err

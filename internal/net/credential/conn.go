@@ -65,7 +65,7 @@ func (n *Network) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Con
 			} else if isElsewhere(label, n.Site) {
 				return refusal(fmt.Sprintf("the cluster.json of %q has no address in common with ours, so it belongs to a copy of this filesystem", c.peer.Name))
 			} else if addr != "" {
-				n.noteWhileShut(n.callers, c.peer.Name, addr)
+				n.noteCaller(c.peer.Name, addr)
 			}
 			return nil
 		},

@@ -5,9 +5,10 @@ import (
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
-//go:generate go tool msgp -io=false -tests=false
+//go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:65536
-//msgp:vartuple Revocation Revocations Completeness
+//msgp:vartuple Revocation Revocations Completeness signedList
+//msgp:replace Footing with:uint8
 
 // Exchange tells a server of revocations, and learns those that it knows unless its
 // digest is the caller's. Revocations are signed, so anybody may pass them on.
@@ -30,8 +31,7 @@ type Revocations struct {
 var (
 	// AskCompleteness asks a server how its list of revocations stands. See complete.go.
 	AskCompleteness = wire.Method[wire.Empty, Completeness]{ID: 1001, Name: "credential.AskCompleteness", Roles: paddock.RoleServer | paddock.RoleAdmin}
-	// DeclareComplete is given that answer back, once the server has been told of every revocation.
-	DeclareComplete = wire.Method[Completeness, wire.Empty]{ID: 1002, Name: "credential.DeclareComplete", Roles: paddock.RoleAdmin}
+	giveList        = wire.Method[signedList, wire.Empty]{ID: 1002, Name: "credential.GiveList", Roles: paddock.RoleAdmin}
 )
 
 // A Completeness says whether a server has every revocation up to its start.
@@ -40,4 +40,14 @@ type Completeness struct {
 	Known, Complete bool
 	// Incarnation rises with each restore. A server that was left out of one cannot complete the lists of those that took part.
 	Incarnation uint64
+	// The rest is explained in clearance.go. Signed means that the authority, or the machine's operator, has spoken to this process.
+	Footing         Footing
+	Cleared, Signed bool
+	Challenge       string
+}
+
+// A signedList has every revocation that the authority has noted.
+type signedList struct {
+	List      []Revocation
+	Signature []byte
 }

@@ -12,13 +12,17 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
-func (z Completeness) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Completeness) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendBool(o, z.Known)
 	o = msgp.AppendBool(o, z.Complete)
 	o = msgp.AppendUint64(o, z.Incarnation)
+	o = msgp.AppendUint8(o, uint8(z.Footing))
+	o = msgp.AppendBool(o, z.Cleared)
+	o = msgp.AppendBool(o, z.Signed)
+	o = msgp.AppendString(o, z.Challenge)
 	return
 }
 
@@ -55,6 +59,42 @@ func (z *Completeness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Footing")
+				return
+			}
+			z.Footing = Footing(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cleared, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cleared")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Signed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Challenge, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Challenge")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -68,8 +108,8 @@ func (z *Completeness) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Completeness) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+func (z *Completeness) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Challenge)
 	return
 }
 
@@ -278,5 +318,152 @@ func (z *Revocations) Msgsize() (s int) {
 	for za0001 := range z.List {
 		s += 1 + msgp.StringPrefixSize + len(z.List[za0001].Name) + msgp.Int64Size + msgp.BytesPrefixSize + len(z.List[za0001].Signature)
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *signedList) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.List)))
+	for za0001 := range z.List {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.List[za0001].Name)
+		o = msgp.AppendInt64(o, z.List[za0001].Before)
+		o = msgp.AppendBytes(o, z.List[za0001].Signature)
+	}
+	o = msgp.AppendBytes(o, z.Signature)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *signedList) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "List")
+			return
+		}
+		if zb0002 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.List) >= int(zb0002) {
+			z.List = (z.List)[:zb0002]
+		} else {
+			z.List = make([]Revocation, zb0002)
+		}
+		for za0001 := range z.List {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "List", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.List[za0001].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "List", za0001, "Name")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.List[za0001].Before, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "List", za0001, "Before")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadBytesHeader(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "List", za0001, "Signature")
+					return
+				}
+				if zb0004 > z2c18a699limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if z.List[za0001].Signature == nil || uint32(cap(z.List[za0001].Signature)) < zb0004 {
+					z.List[za0001].Signature = make([]byte, zb0004)
+				} else {
+					z.List[za0001].Signature = z.List[za0001].Signature[:zb0004]
+				}
+				if uint32(len(bts)) < zb0004 {
+					err = msgp.ErrShortBytes
+					return
+				}
+				copy(z.List[za0001].Signature, bts[:zb0004])
+				bts = bts[zb0004:]
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signature")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Signature == nil || uint32(cap(z.Signature)) < zb0005 {
+			z.Signature = make([]byte, zb0005)
+		} else {
+			z.Signature = z.Signature[:zb0005]
+		}
+		if uint32(len(bts)) < zb0005 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Signature, bts[:zb0005])
+		bts = bts[zb0005:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *signedList) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.List {
+		s += 1 + msgp.StringPrefixSize + len(z.List[za0001].Name) + msgp.Int64Size + msgp.BytesPrefixSize + len(z.List[za0001].Signature)
+	}
+	s += msgp.BytesPrefixSize + len(z.Signature)
 	return
 }

@@ -39,6 +39,8 @@ type Network struct {
 	Wary bool
 	// Completion, if it is set before use, remembers whether the revocations are complete. Otherwise they count as that.
 	Completion Register
+	// Forgets, if it is set before use, reports whether the operator has just made ForgetFile.
+	Forgets func() bool
 	// OneWillDo says that the filesystem can work with a single metadata server, so a second may never answer.
 	OneWillDo bool
 	// Outgrown overrules that, while the partitions may have been given three replicas or more.
@@ -48,6 +50,7 @@ type Network struct {
 	own        atomic.Pointer[Credential]
 	loaded     atomic.Int64 // when the file that own came from was written
 	door       *door
+	clearance  *clearance
 	refusals   atomic.Uint64
 	complaints rate.Sometimes
 	learning   sync.Mutex // keeps saves in order
@@ -75,7 +78,7 @@ func NewNetwork(path string) (*Network, error) {
 		return nil, err
 	}
 	n := &Network{
-		Log: slog.New(slog.DiscardHandler), path: path, door: newDoor(), complaints: rate.Sometimes{First: 5, Interval: 10 * time.Second},
+		Log: slog.New(slog.DiscardHandler), path: path, door: newDoor(), clearance: newClearance(), complaints: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 		open: map[*conn]bool{}, revoked: map[string]Revocation{}, barred: map[string]int64{},
 		callers: map[string]string{}, dialled: map[string]string{}, informants: map[string]bool{},
 	}
@@ -122,7 +125,9 @@ func (n *Network) greet(ctx context.Context, transport net.Conn, addr string, pr
 		c.Close()
 		return nil, err
 	}
-	n.noteWhileShut(n.dialled, addr, c.peer.Name)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.dialled[addr] = c.peer.Name
 	return c, nil
 }
 

@@ -23,9 +23,17 @@ import (
 // Revoke returns a revocation of every credential that was issued to name before a time.
 func (a *Authority) Revoke(name string, before time.Time) (r Revocation, err error) {
 	r = Revocation{Name: name, Before: before.UnixNano()}
-	sum := sha256.Sum256(r.statement())
-	r.Signature, err = a.key.Sign(rand.Reader, sum[:], crypto.SHA256)
+	r.Signature, err = a.sign(r.statement())
 	return r, err
+}
+
+func (a *Authority) sign(statement []byte) ([]byte, error) {
+	sum := sha256.Sum256(statement)
+	return a.key.Sign(rand.Reader, sum[:], crypto.SHA256)
+}
+
+func (n *Network) isSigned(statement, signature []byte) bool {
+	return n.own.Load().authority.CheckSignature(x509.ECDSAWithSHA256, statement, signature) == nil
 }
 
 // Cutoff returns a time for Revoke that ends the holder's credential and all earlier ones, even if the clock has gone back.
@@ -67,7 +75,7 @@ func (n *Network) Learn(list []Revocation) error {
 
 // Verify returns ErrDenied unless the authority has signed r.
 func (n *Network) Verify(r Revocation) error {
-	if n.own.Load().authority.CheckSignature(x509.ECDSAWithSHA256, r.statement(), r.Signature) != nil {
+	if !n.isSigned(r.statement(), r.Signature) {
 		return fmt.Errorf("the revocation of %q is not the authority's: %w", r.Name, paddock.ErrDenied)
 	}
 	return nil

@@ -48,6 +48,7 @@ func (n *Network) Keep(ctx context.Context, servers []string, period time.Durati
 		}
 		n.hangUpOnLapsed()
 		n.saveAgain()
+		n.reconsider()
 		if own := n.Credential(); time.Until(own.Expires) < WarningPeriod {
 			daily.Do(func() {
 				n.Log.Warn("this node's credential expires soon; replace it with \"paddock credential renew\"", "file", n.path, "expires", own.Expires)
@@ -108,18 +109,22 @@ func among(protocols []string, prefix string) string {
 	return ""
 }
 
-func (n *Network) noteWhileShut(notes map[string]string, key, value string) {
+func (n *Network) lacksInformants() bool {
+	return n.isShut() || n.Discover != nil && !n.clearance.isGiven.Load()
+}
+
+func (n *Network) noteCaller(name, addr string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.isShut() {
-		notes[key] = value
+	if n.lacksInformants() {
+		n.callers[name] = addr
 	}
 }
 
 func (n *Network) withCallers(known []string) []string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !n.isShut() {
+	if !n.lacksInformants() {
 		return known
 	}
 	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(known), maps.Values(n.callers)))))

@@ -30,7 +30,10 @@ func (t *testimony) clone() *testimony {
 
 // exchange tells a witness some marks, and returns all that it has durably recorded.
 // Callers pass on every mark that they know, so a witness that lost its own disk soon knows them again.
-var exchange = wire.Method[statement, statement]{ID: 800, Name: "witness.Exchange", Roles: paddock.RoleServer}
+// ExchangeID is the method by which a witness is asked and told.
+const ExchangeID = 800
+
+var exchange = wire.Method[statement, statement]{ID: ExchangeID, Name: "witness.Exchange", Roles: paddock.RoleServer}
 
 // absorb raises t's marks to those that it is told, and reports whether that is worth a save.
 // It takes nothing from another founding, or from an earlier incarnation.

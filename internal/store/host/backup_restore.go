@@ -60,8 +60,8 @@ type RestoreOptions struct {
 	To Point
 	// CheckData, if set, asks the block servers for the data that the metadata needs. Its failure refuses the restore.
 	CheckData func(context.Context, Source, Point) (DataReport, error)
-	// Prepare, if set, is given each server that takes part, before any of them serves.
-	Prepare func(ctx context.Context, addr string)
+	// Prepare, if set, is given the addresses of servers before they are asked what they hold. Its failure refuses the restore.
+	Prepare func(ctx context.Context, addrs []string) error
 }
 
 // A DataReport is what the operator has agreed to do without. Its fields are as in Restored.
@@ -76,15 +76,12 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 	var servers []survivor
 	var data DataReport
 	err := persist(ctx, func() (err error) {
-		if servers, err = gather(ctx, pool, addrs, options.To); err != nil {
+		if servers, err = gather(ctx, pool, addrs, options); err != nil {
 			return err
 		}
 		backup := backupAmong(servers)
 		if backup != nil && options.To != ToBackup {
 			err = backup.checkCopied(servers)
-		}
-		for i := 0; err == nil && options.Prepare != nil && i < len(servers); i++ {
-			options.Prepare(ctx, servers[i].addr)
 		}
 		if err == nil && options.CheckData != nil {
 			data, err = options.CheckData(ctx, Source{backup, pool, servers}, options.To)
@@ -134,8 +131,13 @@ func cutShort(err error) error {
 }
 
 // gather returns the servers that answer, if their disks are enough for a restore.
-func gather(ctx context.Context, pool *wire.Pool, addrs []string, to Point) ([]survivor, error) {
+func gather(ctx context.Context, pool *wire.Pool, addrs []string, options RestoreOptions) ([]survivor, error) {
+	to := options.To
+	var refusal error
 	ask := func(addrs []string) ([]survivor, error) {
+		if options.Prepare != nil {
+			refusal = cmp.Or(refusal, options.Prepare(ctx, addrs))
+		}
 		servers, err := askAll(ctx, pool, addrs)
 		for i := 0; to == ToLatest && i < len(servers); i++ {
 			servers[i].Backup = nil
@@ -143,14 +145,17 @@ func gather(ctx context.Context, pool *wire.Pool, addrs []string, to Point) ([]s
 		return servers, err
 	}
 	servers, err := ask(addrs)
-	if len(servers) == 0 {
-		return nil, err
+	if len(servers) == 0 || refusal != nil {
+		return nil, cmp.Or(refusal, err)
 	}
 	r := newestRoster(servers)
 	for _, s := range servers {
 		r = r.WithAddresses(slices.Concat(s.Roster.Servers, s.Renumbered))
 	}
 	added, _ := ask(slices.DeleteFunc(r.AddrsExcept(""), func(addr string) bool { return slices.Contains(addrs, addr) }))
+	if refusal != nil {
+		return nil, refusal
+	}
 	// A trial of a backup names the servers that were added to its original, at the addresses where they still run.
 	for _, s := range added {
 		if slices.ContainsFunc(s.Site, func(addr string) bool { return slices.Contains(servers[0].Site, addr) }) {

@@ -15,7 +15,9 @@ import (
 
 // A Gap says whether a server may have missed what was kept beside the notes of others.
 type Gap struct {
-	// Judged is false until this start has judged its disk. It serves nothing until then, and the other fields mean nothing.
+	// Read is false until the disk has been opened, and the other fields mean nothing. Blank says that this start found it empty.
+	Read, Blank bool
+	// Judged is false until the witnesses have judged the disk. The server serves nothing until then, and Open is only what its own machine shows.
 	Judged, Open bool
 	Incarnation  uint64
 }
@@ -31,34 +33,38 @@ func (h *Host) Gap() Gap {
 // CloseGap does nothing unless the server has an open one in that incarnation.
 func (h *Host) CloseGap(incarnation uint64) {
 	n := h.node.Load()
-	if gap := n.gap.Load(); gap != nil && gap.Open && gap.Incarnation == incarnation {
+	if gap := n.gap.Load(); gap != nil && gap.Judged && gap.Open && gap.Incarnation == incarnation {
 		n.post(func() {
 			n.work(func() error {
-				defer n.gap.Store(&Gap{Judged: true, Incarnation: incarnation})
+				defer n.gap.Store(&Gap{Read: true, Blank: gap.Blank, Judged: true, Incarnation: incarnation})
 				return n.disk.Log.Set(gapKey, disk.Encode(disk.Numbers{0}), pebble.Sync)
 			})
 		})
 	}
 }
 
-// judgeGap adds its verdict to the batch of a boot.
-func (n *node) judgeGap(kind diskKind, batch *pebble.Batch) (*Gap, error) {
+// readGap goes by the disk and the note alone.
+func (n *node) readGap(found past) error {
 	stored := make(disk.Numbers, 2)
 	if err := errors.Join(disk.Load(n.disk.Log, gapKey, stored[:1]), disk.Load(n.disk.Log, notedKey, stored[1:])); err != nil {
-		return nil, err
+		return err
 	}
-	gap, noted := &Gap{Judged: true, Incarnation: n.incarnation.Load()}, stored[1]
-	switch kind {
-	case foundingDisk:
-	case currentDisk:
-		gap.Open = stored[0] != 0 || !n.highWater.Load().hasFollowed(n.Origin(), noted)
-	default:
-		gap.Open = true
+	isOpen := stored[0] != 0 || n.isEvidentlyOld(found) || !n.highWater.Load().hasFollowed(n.Origin(), stored[1])
+	n.gap.Store(&Gap{Read: true, Blank: found.mark == 0, Open: isOpen})
+	return nil
+}
+
+// judgeGap adds its verdict to the batch of a boot.
+func (n *node) judgeGap(kind diskKind, batch *pebble.Batch) *Gap {
+	gap := *n.gap.Load()
+	gap.Judged, gap.Incarnation = true, n.incarnation.Load()
+	if kind != currentDisk {
+		gap.Open = kind != foundingDisk
 	}
 	if gap.Open {
 		batch.Set(gapKey, disk.Encode(disk.Numbers{1}), nil)
 	}
-	return gap, nil
+	return &gap
 }
 
 // hasFollowed reports whether the note has seen the last start that the disk knows to have been noted.

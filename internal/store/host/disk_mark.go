@@ -118,6 +118,9 @@ func (n *node) takeOath() error {
 	if n.excusedBefore, err = n.loadExcused(); err != nil {
 		return err
 	}
+	if err := n.readGap(found); err != nil {
+		return err
+	}
 	kind := n.judgeDisk(ctx, found)
 	n.excusedBefore, n.panel.OtherPeers = nil, nil
 	if n.ctx.Err() != nil {
@@ -136,10 +139,7 @@ func (n *node) takeOath() error {
 	if standsBy {
 		found.lineage = nil // the others will refill the disk, so the server loses nothing that they have
 	}
-	gap, err := n.judgeGap(kind, batch)
-	if err != nil {
-		return err
-	}
+	gap := n.judgeGap(kind, batch)
 	if err := n.boot(ctx, found, batch); err != nil {
 		return err
 	}

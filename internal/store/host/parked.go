@@ -35,6 +35,7 @@ func (h *Host) park(damage error, others []string, backup *sealedBackup) error {
 		return errors.Join(err, d.Close())
 	}
 	n.parked = &parking{damage, others}
+	n.gap.Store(&Gap{Read: true, Open: true})
 	if o := h.pending.Load(); o != nil && (o.restore == nil || o.restore.Backup == 0) {
 		h.refuse(o, damage)
 	}

@@ -65,7 +65,7 @@ type node struct {
 	// incarnation is the one that this node takes part in. While restoring, the restore that began it has not finished.
 	incarnation atomic.Uint64
 	restoring   atomic.Bool
-	// gap is nil until this start has its mark.
+	// gap is nil until this start has read its disk.
 	gap atomic.Pointer[Gap]
 	// attestRounds takes a round to the goroutine that calls the witnesses. Awaited names those that keep one waiting.
 	attestRounds chan attestRound
