@@ -28,7 +28,7 @@ func TestTheMountsUnitHoldsUpNoLoginAndSparesTheGuard(t *testing.T) {
 			t.Errorf("the unit may wait for ever, and comes before %s", beforeLogins)
 		}
 	}
-	if mode := unit["KillMode"]; !slices.Equal(mode, []string{"mixed"}) {
-		t.Errorf("with the kill mode %v, a stop signals the guard together with the mount, or never", mode)
+	if mode := unit["KillMode"]; !slices.Equal(mode, []string{"process"}) {
+		t.Errorf("with the kill mode %v, the guard is killed before it has dropped the pages of a mount that has ended", mode)
 	}
 }

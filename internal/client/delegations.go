@@ -79,6 +79,11 @@ func (c *Client) Delegation(inode paddock.Inode) delegation.Mode {
 	return c.latest().delegations.Lent(inode)
 }
 
+// DelegationLasts returns how long the file's delegation is sure to stand, even if the mount does nothing more. It may be 0 or less.
+func (c *Client) DelegationLasts(inode paddock.Inode) time.Duration {
+	return c.latest().delegations.Lasts(inode)
+}
+
 // willAcquire reports whether a file that is opened with these flags should bring its delegation along.
 // One that is only written has no pages, so it needs none, and nobody waits for its mount if that dies.
 func (c *Client) willAcquire(flags int) bool {

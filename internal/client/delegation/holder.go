@@ -128,13 +128,23 @@ func (h *Holder) await(ctx context.Context, file paddock.Inode, w *waiter) error
 func (h *Holder) Lent(file paddock.Inode) Mode {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if r := h.find(file); r != nil && r.held != nil && r.isGood(h.watches[file.Partition()]) {
+	if r := h.find(file); r != nil && r.held != nil && r.lasts(h.watches[file.Partition()]) > 0 {
 		return r.held.lent
 	}
 	if u := h.unleased[file]; u != nil && !u.stale {
 		return Shared
 	}
 	return None
+}
+
+// Lasts returns how long the servers are sure to leave the file's delegation with the mount. It is not above 0 if they know of none.
+func (h *Holder) Lasts(file paddock.Inode) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r := h.find(file); r != nil && r.held != nil {
+		return r.lasts(h.watches[file.Partition()])
+	}
+	return 0
 }
 
 // Contradict takes note that the file has been seen at a version, and not held exclusively by this epoch.

@@ -108,9 +108,13 @@ func (r *record) lapse() {
 
 func (r *record) forgetRecall() { r.recalled, r.lapsed, r.revocable = false, false, time.Time{} }
 
-// isGood reports whether the holding is sure to stand. Answered polls do not prolong a shared one that has been recalled.
-func (r *record) isGood(w *watch) bool {
-	now := time.Now()
-	overdue := r.held.mode == Shared && !r.revocable.IsZero() && !now.Before(r.revocable)
-	return !r.lapsed && !overdue && now.Before(w.lapses)
+// lasts returns how long the holding is sure to stand. Answered polls do not prolong a shared one that has been recalled.
+func (r *record) lasts(w *watch) time.Duration {
+	switch {
+	case r.lapsed:
+		return 0
+	case r.held.mode == Shared && !r.revocable.IsZero():
+		return min(time.Until(r.revocable), time.Until(w.lapses))
+	}
+	return time.Until(w.lapses)
 }

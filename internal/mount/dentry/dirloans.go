@@ -27,11 +27,20 @@ const maxUnsure = 256
 type DirLoans struct {
 	// Notify makes the kernel forget a node's attributes, and void those on their way. It reports false if the node is not known there.
 	Notify func(node uint64) bool
+	// Guard sends that notice for ACLs that are not recalled, since they have no timeout.
+	Guard Guard
 	// Recalls counts them. Attributes are not lent if one has come since they were read.
 	Recalls atomic.Uint64
 
 	mu    sync.Mutex
 	byDir map[paddock.Inode]*DirLoan
+}
+
+// A Guard is a guard.Table.
+type Guard interface {
+	KeepACLs(node uint64, until time.Time)
+	Keeps(node uint64) bool
+	Remove(node uint64)
 }
 
 // A DirLoan is for only one of its directory's nodes.
@@ -45,9 +54,6 @@ type DirLoan struct {
 	// Attr was first lent at since. It is sure to be right until until, and the kernel has stopped using it by endsBy.
 	Attr                 api.Attr
 	Since, Until, EndsBy time.Time
-	// keepsNoACL is true while the kernel may remember that the directory has no ACL. That has no timeout, so aclExpiry sends a notice.
-	keepsNoACL bool
-	aclExpiry  *time.Timer
 }
 
 // Of returns the zero dirLoan if the node has none.
@@ -99,7 +105,7 @@ func (ls *DirLoans) Lend(node uint64, answer *client.Answer, recalls uint64) tim
 }
 
 // LendNoACL reports whether the kernel may remember that a directory lacks an ACL, which it may only while those attributes are lent.
-// It is then told to forget that at a recall, or else before the grant ends.
+// It is then told to forget that at a recall, or else by the guard before the grant ends.
 func (ls *DirLoans) LendNoACL(node uint64, attr *api.Attr) bool {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
@@ -107,27 +113,12 @@ func (ls *DirLoans) LendNoACL(node uint64, attr *api.Attr) bool {
 	if l == nil || l.node != node || l.Attr.ACL != attr.ACL || l.Attr.DefaultACL != attr.DefaultACL {
 		return false
 	}
-	left := time.Until(l.Until.Add(cache.Slack / 2)) // a directory that is in use has been lent again by then
-	if left <= 0 {
+	until := l.Until.Add(cache.Slack / 2) // a directory that is in use has been lent again by then
+	if !time.Now().Before(until) {
 		return false
 	}
-	if l.keepsNoACL = true; l.aclExpiry != nil {
-		l.aclExpiry.Reset(left)
-		return true
-	}
-	l.aclExpiry = time.AfterFunc(left, func() {
-		ls.mu.Lock()
-		defer ls.mu.Unlock()
-		ls.endNoACL(l)
-	})
+	ls.Guard.KeepACLs(node, until)
 	return true
-}
-
-func (ls *DirLoans) endNoACL(l *DirLoan) {
-	if l.keepsNoACL {
-		l.keepsNoACL = false
-		ls.Notify(l.node)
-	}
 }
 
 // Recall reports whether the inode is a directory that has a dirLoan, and if so whether the kernel has surely stopped using its attributes.
@@ -152,11 +143,15 @@ func (ls *DirLoans) Withhold(dir paddock.Inode, node uint64) (wasLent bool) {
 func (ls *DirLoans) end(l *DirLoan) (heeded bool) {
 	if !time.Now().Before(l.EndsBy) {
 		l.Until = time.Time{}
-		ls.endNoACL(l)
+		if ls.Guard.Keeps(l.node) {
+			ls.Notify(l.node)
+		}
+		ls.Guard.Remove(l.node)
 		return true
 	}
 	if heeded = ls.Notify(l.node); heeded {
-		l.Until, l.EndsBy, l.keepsNoACL = time.Time{}, time.Now(), false
+		l.Until, l.EndsBy = time.Time{}, time.Now()
+		ls.Guard.Remove(l.node)
 	}
 	return heeded
 }

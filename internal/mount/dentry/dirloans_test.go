@@ -1,7 +1,6 @@
 package dentry
 
 import (
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +14,7 @@ func TestWhenADirectoryIsLentAndWhenTheKernelIsToldToForgetIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const dir, node, otherNode = 7, 70, 71
 		notices, kernelHasIt := 0, true
-		ls := &DirLoans{Notify: func(uint64) bool { notices++; return kernelHasIt }}
+		ls := &DirLoans{Notify: func(uint64) bool { notices++; return kernelHasIt }, Guard: deadlines{}}
 		answer := &client.Answer{Attr: api.Attr{Inode: dir}, AttrLasts: time.Second}
 		lends := func(node uint64) bool { return ls.Lend(node, answer, ls.Recalls.Load()) > 0 }
 		want := func(node uint64) { ls.Update(dir, node, func(*DirLoan) {}) }
@@ -50,25 +49,30 @@ func TestWhenADirectoryIsLentAndWhenTheKernelIsToldToForgetIt(t *testing.T) {
 	})
 }
 
+// deadlines is a guard that is never late.
+type deadlines map[uint64]time.Time
+
+func (d deadlines) KeepACLs(node uint64, until time.Time) { d[node] = until }
+func (d deadlines) Keeps(node uint64) bool                { return time.Now().Before(d[node]) }
+func (d deadlines) Remove(node uint64)                    { delete(d, node) }
+
 func TestTheKernelForgetsThatADirectoryHasNoACLWhenItsLoanEnds(t *testing.T) {
 	const dir, node = 7, 70
 	answer := &client.Answer{Attr: api.Attr{Inode: dir}, AttrLasts: time.Second}
-	for name, end := range map[string]func(*DirLoans){
-		"by a recall": func(ls *DirLoans) { ls.Recall(dir) },
-		"by itself":   func(*DirLoans) { time.Sleep(answer.AttrLasts + cache.Slack - 1) },
+	for ownNotices, end := range []func(*DirLoans){
+		func(*DirLoans) { time.Sleep(answer.AttrLasts + cache.Slack - 1) },
+		func(ls *DirLoans) { ls.Recall(dir) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var notices atomic.Int32
-			ls := &DirLoans{Notify: func(uint64) bool { notices.Add(1); return true }}
+			notices := 0
+			ls := &DirLoans{Notify: func(uint64) bool { notices++; return true }, Guard: deadlines{}}
 			ls.Update(dir, node, func(*DirLoan) {})
 			before := ls.LendNoACL(node, &answer.Attr)
 			ls.Lend(node, answer, 0)
-			during := ls.LendNoACL(node, &answer.Attr)
+			during := ls.LendNoACL(node, &answer.Attr) && ls.Guard.Keeps(node)
 			end(ls)
-			inTime, after := notices.Load(), ls.LendNoACL(node, &answer.Attr)
-			time.Sleep(time.Minute)
-			if before || !during || after || inTime != 1 || notices.Load() != 1 {
-				t.Errorf("%s: kept before the loan: %v, during: %v, after: %v; %d of %d notices came in time", name, before, during, after, inTime, notices.Load())
+			if after := ls.LendNoACL(node, &answer.Attr) || ls.Guard.Keeps(node); before || !during || after || notices != ownNotices {
+				t.Errorf("kept before the loan: %v, during: %v, after: %v; %d notices for %d recalls", before, during, after, notices, ownNotices)
 			}
 		})
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/paddockfs/paddock/internal/mount/guard"
 	"github.com/paddockfs/paddock/internal/net/rawio"
 )
 
@@ -92,6 +93,8 @@ type Device struct {
 	Slow SlowLog
 	// NoSyncs says why the kernel will not tell of syncfs(2) and sync(2), or is nil if it will.
 	NoSyncs error
+	// Guard is nil until StartGuard.
+	Guard *guard.Guard
 	// Admit, if not nil, is asked about each request that names process 0. A failure is the request's answer.
 	Admit func(*fuse.InHeader, Origin) fuse.Status
 
@@ -113,7 +116,6 @@ type Device struct {
 
 	inHand inHand
 
-	guard    guard
 	tripwire *tripwire // may be nil
 
 	withdrawals withdrawals
@@ -202,8 +204,10 @@ func (d *Device) Severed() bool {
 
 // Close ends the connection wherever it is mounted. Every call on it fails from then on.
 func (d *Device) Close() {
-	d.guard.stop()
 	d.file.Close()
+	if d.Guard != nil {
+		d.Guard.Close()
+	}
 }
 
 // Serve answers requests until the filesystem is unmounted.

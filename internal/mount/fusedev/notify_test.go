@@ -1,6 +1,7 @@
 package fusedev
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -47,6 +48,9 @@ func mountRacer(t *testing.T) (_ *racer, dir string) {
 	r, dir := &racer{RawFileSystem: fuse.NewDefaultRawFileSystem()}, t.TempDir()
 	var err error
 	if r.device, err = Mount(dir, r, &fuse.MountOptions{FsName: "racer", Name: "racer", MaxWrite: 1 << 17}); err != nil {
+		t.Fatal(err)
+	}
+	if err := r.device.StartGuard(slog.Default()); err != nil {
 		t.Fatal(err)
 	}
 	r.device.Overdue = time.Hour

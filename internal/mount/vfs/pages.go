@@ -15,6 +15,8 @@ import (
 const (
 	// grace is how long a call on the kernel may take before it is suspected of waiting for a parked load.
 	grace = time.Millisecond
+	// A load that took over slowLoad, as when the mount was stopped, is read again unless a delegation has lasted. Whoever came for its pages meanwhile may know of newer bytes.
+	slowLoad = time.Second
 	// maxTracked bounds the memory for all files' pages. A file that takes the mount beyond it has its pages dropped.
 	maxTracked = 1 << 20
 	fewPages   = 1 << 10
@@ -71,7 +73,11 @@ func (f *File) Load(ctx context.Context, thread uint32, offset uint64, into []by
 	serve := func() (err error) {
 		unpark()
 		f.admit(l)
+		began := time.Now()
 		f.unlocked(func() { n, err = read() })
+		if err == nil && time.Since(began) > slowLoad && (f.held == delegation.None || f.isLost()) {
+			f.unlocked(func() { n, err = read() })
+		}
 		if f.loaded(l, into[:n]); err == nil {
 			err = f.mendReads(ctx)
 		}

@@ -3,7 +3,7 @@
 // It has one record for each inode, a File, and does no I/O of its own. The rules:
 //
 //  1. The kernel holds a file's pages only under a delegation, which is exclusive while the file is open for writing.
-//     A recall writes them back and drops them before the delegation goes (delegation.go, recall.go). If that goes first, they are swept away (sweep.go).
+//     A recall writes them back and drops them before the delegation goes (delegation.go, recall.go). If that goes first, they are swept away (sweep.go), by the guard if the mount is stopped.
 //  2. No page is loaded until the kernel has the true size (sizes.go).
 //  3. While a file is open for reading, a reply only repeats the size that the kernel has. One that changed it would cut
 //     or clear pages whenever its caller next ran. A reply that the kernel cannot ignore is made under a delegation,
@@ -55,6 +55,8 @@ import (
 
 // A Kernel is all that the rules ever do to the kernel.
 type Kernel interface {
+	// NotePages comes before it may get a page of the file, and once it has none that anybody can use. It never waits.
+	NotePages(inode paddock.Inode, has bool)
 	// Expire makes it ask again for the attributes, and ignore the replies to stats and look-ups that are under way. It never waits.
 	Expire(paddock.Inode)
 	// Raise returns once the size is no less than this, and changes no byte. It goes on to lock the last page, and reports false if it cannot be done.

@@ -101,6 +101,8 @@ type world struct {
 	writers   int
 }
 
+func (w *world) NotePages(paddock.Inode, bool) {}
+
 func (w *world) with(do func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -13,7 +13,9 @@ but sent a notice only when a loan was recalled. A directory that was never lent
 
 **Cost.** A notice for each check of another user's directory that is not lent, and one when a loan lapses. The ceilings of `TestOrdinaryWorkCostsNoMoreThanItDid` and `acls-cost-a-stranger-no-requests` hold unchanged. It was not timed.
 
-## Still open
+## What was left
+
+[The guard](../../decisions/guard.md) has since closed this, by the third option.
 
 A mount that is stopped, or gets no processor, during such a loan sends no notice. The other node's `setfacl` returns when the grant has run out, and `getxattr` misses the ACL until the mount runs again (`bound-directory-shows-a-first-acl`). None of these was built:
 

@@ -1,0 +1,170 @@
+// Package guard is a mount's second process, which takes from the kernel what the mount no longer can.
+//
+// The kernel uses a file's pages and a node's ACLs without a request, and neither has a timeout. The mount takes them back by notices,
+// but one that is stopped or killed sends none, and the servers go on without it. So it lists each such node, and the time by which
+// its right to it may have ended, in memory that it shares with the guard (table.go). The guard has a clone of the FUSE device.
+// It sends the notice for whatever falls due (sweep.go), and for everything once the mount has ended (process.go).
+//
+// To the mount, such a notice is no more than the kernel's own reclaiming. It may come at any time, and is not waited for.
+package guard
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	processName = "paddock-guard"
+	// cloneDevice is FUSE_DEV_IOC_CLONE.
+	cloneDevice = 0x8004e500
+	// restartPause keeps a guard that cannot run from taking a processor.
+	restartPause = 100 * time.Millisecond
+)
+
+// These are the guard's descriptors.
+const (
+	cloneFD = 3 + iota
+	// servingFD is a pipe that ends once the mount can answer no request.
+	servingFD
+	// livingFD is a pipe that ends with the mount's last thread. A byte in it says that the table has an earlier time.
+	livingFD
+	tableFD
+	mountFD // of its process
+	// namespaceFD keeps the mount namespace until the clone has been closed, since the end of a filesystem waits for an answer.
+	namespaceFD
+	endFD
+)
+
+// A Guard is the mount's end of one.
+type Guard struct {
+	*Table
+
+	mu              sync.RWMutex // held to read while a thread takes its own copy of the descriptors
+	closed          bool
+	theirs          [endFD - cloneFD]*os.File
+	serving, living *os.File
+}
+
+// Start starts the guard of a FUSE connection, and another whenever that one dies.
+func Start(device int, log *slog.Logger) (*Guard, error) {
+	g := new(Guard)
+	err := g.open(device)
+	var process *exec.Cmd
+	if err == nil {
+		process, err = g.spawn()
+	}
+	if err != nil {
+		g.Close()
+		return nil, fmt.Errorf("starting a process to guard the mount: %w", err)
+	}
+	go g.keepRunning(process, log)
+	return g, nil
+}
+
+func (g *Guard) their(fd int) **os.File { return &g.theirs[fd-cloneFD] }
+
+func (g *Guard) open(device int) error {
+	var failures error
+	keep := func(as int) func(int, error) {
+		return func(fd int, err error) {
+			if failures = errors.Join(failures, err); err == nil {
+				*g.their(as) = os.NewFile(uintptr(fd), processName)
+			}
+		}
+	}
+	keep(cloneFD)(unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0))
+	keep(tableFD)(unix.MemfdCreate(processName, unix.MFD_CLOEXEC))
+	keep(mountFD)(unix.PidfdOpen(os.Getpid(), 0))
+	keep(namespaceFD)(unix.Open("/proc/self/ns/mnt", unix.O_RDONLY|unix.O_CLOEXEC, 0))
+	for fd, ours := range map[int]**os.File{servingFD: &g.serving, livingFD: &g.living} {
+		var err error
+		*g.their(fd), *ours, err = os.Pipe()
+		failures = errors.Join(failures, err)
+	}
+	if failures != nil {
+		return failures
+	}
+	if err := unix.IoctlSetPointerInt(g.clone(), cloneDevice, device); err != nil {
+		return fmt.Errorf("cloning /dev/fuse: %w", err)
+	}
+	memory, err := makeShared(*g.their(tableFD))
+	g.Table = &Table{shared: memory, ring: func() { _, _ = g.living.Write([]byte{0}) }}
+	return err
+}
+
+func (g *Guard) clone() int { return int((*g.their(cloneFD)).Fd()) }
+
+// spawn gives the guard a session of its own, so that no signal to the mount's group or terminal stops both.
+func (g *Guard) spawn() (*exec.Cmd, error) {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if g.closed {
+		return nil, os.ErrClosed
+	}
+	process := &exec.Cmd{Path: "/proc/self/exe", Args: []string{processName}, Env: []string{"GOMAXPROCS=2"}, Dir: "/", Stderr: os.Stderr,
+		ExtraFiles: g.theirs[:], SysProcAttr: &syscall.SysProcAttr{Setsid: true}}
+	return process, process.Start()
+}
+
+func (g *Guard) keepRunning(process *exec.Cmd, log *slog.Logger) {
+	for err := process.Wait(); !g.isClosed(); {
+		log.Warn("the mount's guard has ended, and is started again", "error", err)
+		if process, err = g.spawn(); err == nil {
+			err = process.Wait()
+		}
+		time.Sleep(restartPause)
+	}
+}
+
+func (g *Guard) isClosed() bool {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.closed
+}
+
+// Close must follow the closing of the device. The guard then takes back all that is listed, and ends the connection.
+func (g *Guard) Close() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.closed = true
+	for _, file := range append(g.theirs[:], g.serving, g.living) {
+		file.Close()
+	}
+}
+
+// Leave follows unshare, which gives the thread descriptors of its own. It closes those that must close when the mount is killed.
+//
+// A notice can sleep on a page that waits for one of the mount's own answers. No signal wakes it, and it keeps the connection alive.
+// So it goes through the clone, from a thread that has left. A kill then fails the requests that have been read, and the guard fails the rest.
+func (g *Guard) Leave(unshare func() error, keepClone bool) (clone int, err error) {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	if g.closed {
+		return -1, os.ErrClosed
+	}
+	if err := unshare(); err != nil {
+		return -1, err
+	}
+	if !keepClone {
+		err = unix.Close(g.clone())
+	}
+	return g.clone(), errors.Join(err, closeHere(g.serving))
+}
+
+// closeHere closes this thread's descriptor of a file that others go on using.
+func closeHere(file *os.File) (err error) {
+	raw, err := file.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) { err = unix.Close(int(fd)) })
+	return errors.Join(closed, err)
+}

@@ -1,0 +1,160 @@
+package guard
+
+import (
+	"math"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxRows is more nodes than a kernel has memory for. Only the rows that have been used take any.
+const maxRows = 1 << 24
+
+const fewRows = 256
+
+// shared is the memory that both processes map. Its times are those of CLOCK_MONOTONIC.
+type shared struct {
+	// wakes is when the guard will look next, or 0 if it has been asked to look at once.
+	wakes atomic.Int64
+	// spared is the time before which no page is due.
+	spared atomic.Int64
+	used   atomic.Int64
+	rows   [maxRows]row
+}
+
+type row struct {
+	node atomic.Uint64
+	// due is a time, whose lowest bit says that pages are meant too, or one of the values below.
+	// The guard changes it only by compare-and-swap, so a new time from the mount always holds.
+	due atomic.Int64
+}
+
+const (
+	idle int64 = -iota
+	// A guard that finds one of these at its start has taken over from one that died.
+	takingPages
+	takingACLs
+)
+
+const never = math.MaxInt64
+
+func makeShared(file *os.File) (*shared, error) {
+	if err := file.Truncate(int64(unsafe.Sizeof(shared{}))); err != nil {
+		return nil, err
+	}
+	return mapShared(int(file.Fd()))
+}
+
+func mapShared(fd int) (*shared, error) {
+	memory, err := unix.MmapPtr(fd, 0, nil, unsafe.Sizeof(shared{}), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return (*shared)(memory), err
+}
+
+// origin is one moment on both clocks. A delay between its two readings makes the mount's times early.
+var origin = func() (o struct {
+	monotonic int64
+	time      time.Time
+}) {
+	o.monotonic, o.time = now(), time.Now()
+	return o
+}()
+
+func now() int64 {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // fails only for an unknown clock
+	return t.Nano()
+}
+
+// A Table lists what the kernel may be keeping. It is safe for concurrent use, and never waits.
+type Table struct {
+	shared *shared
+	ring   func()
+
+	mu    sync.Mutex
+	rowOf map[uint64]*row // by node
+	free  []*row
+	// pruneAt is the size of rowOf at which the rows that the guard has finished with are freed.
+	pruneAt int
+}
+
+// KeepPages must come before the kernel gets a file's pages. They go at that time, unless it is called again.
+func (t *Table) KeepPages(node uint64, until time.Time) { t.keep(node, dueAt(until)|1) }
+
+// KeepACLs is the same for a directory's ACLs, or its lack of them.
+func (t *Table) KeepACLs(node uint64, until time.Time) { t.keep(node, dueAt(until)&^1) }
+
+// SparePages says that the mount runs, so that no pages are taken before that time.
+func (t *Table) SparePages(until time.Time) { t.shared.spared.Store(dueAt(until)) }
+
+// when returns the time at which a row with that value is to be taken.
+func (s *shared) when(due int64) int64 {
+	if due&1 != 0 {
+		return max(due, s.spared.Load())
+	}
+	return due
+}
+
+func dueAt(t time.Time) int64 { return max(origin.monotonic+int64(t.Sub(origin.time)), 2) }
+
+func (t *Table) keep(node uint64, due int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r := t.rowOf[node]
+	if r == nil {
+		r = t.add(node)
+	}
+	r.due.Store(due)
+	if t.shared.when(due) < t.shared.wakes.Load() {
+		t.shared.wakes.Store(0)
+		t.ring()
+	}
+}
+
+func (t *Table) add(node uint64) (r *row) {
+	if len(t.rowOf) >= t.pruneAt {
+		for node, r := range t.rowOf {
+			if r.due.Load() == idle {
+				t.remove(node)
+			}
+		}
+		t.pruneAt = 2*len(t.rowOf) + fewRows
+	}
+	if last := len(t.free) - 1; last >= 0 {
+		r, t.free = t.free[last], t.free[:last]
+	} else {
+		r = &t.shared.rows[t.shared.used.Add(1)-1]
+	}
+	if t.rowOf == nil {
+		t.rowOf = map[uint64]*row{}
+	}
+	t.rowOf[node] = r
+	r.node.Store(node)
+	return r
+}
+
+// Keeps reports whether the node is listed, and the guard has yet to take it back.
+func (t *Table) Keeps(node uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r := t.rowOf[node]
+	return r != nil && r.due.Load() != idle
+}
+
+// Remove is for a node of which the kernel keeps nothing any more.
+func (t *Table) Remove(node uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.remove(node)
+}
+
+func (t *Table) remove(node uint64) {
+	if r := t.rowOf[node]; r != nil {
+		r.due.Store(idle)
+		delete(t.rowOf, node)
+		t.free = append(t.free, r)
+	}
+}
