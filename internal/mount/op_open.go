@@ -41,6 +41,7 @@ type openFile struct {
 
 	// These find the ends of its calls; see write_calls.go.
 	synced      syncedCall
+	unseen      atomic.Pointer[unseenCall]
 	copies      sync.Map    // of copyCall, by proc.Thread
 	wasFull     atomic.Bool // its last part
 	probing     atomic.Bool

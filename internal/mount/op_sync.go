@@ -25,7 +25,6 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	if f.reads && !f.stores {
 		return r.endChange(f.DropLocks(r.ctx, in.LockOwner))
 	}
-	fs.mendOffset(f)
 	var err error
 	// Each child of a process that has a map closes the file as it starts, and must not pay for a look at every page.
 	if f.stores && f.record.MayHaveStores() && !r.asker().IsExecuting() && r.asker().MayBeIn(unix.SYS_CLOSE) {

@@ -49,9 +49,14 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 		part.Call.Length = lengthOf(r.thread(), call, uint64(r.inode), part.Offset, part.Append)
 	}
 	synced := in.Flags&syscall.O_DSYNC != 0
-	if part.Call != nil && !call.IsCounted() {
-		fs.doubtUnseen(r.asker(), f, call, &part, in.Unique, synced)
+	if err == nil && f.direct && !f.synced.isUnderWay() && isCutByKill(r.asker(), call, len(data)) {
+		return syscall.EINTR
 	}
+	last, next := f.unseen.Load(), (*unseenCall)(nil)
+	if err == nil && part.Call != nil && !call.IsCounted() {
+		next, err = fs.watchUnseen(r, f, call, &part, last, in.Unique, synced)
+	}
+	defer func() { f.supersede(last, next, r.thread(), err) }()
 	if !f.direct && err == nil {
 		taken := fs.watchPaged(r, f, call, &part, synced)
 		defer func() { taken(err) }()

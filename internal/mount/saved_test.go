@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -127,9 +128,14 @@ func TestAWriteThatSharesItsOffsetWithAKilledOneFollowsIt(t *testing.T) {
 	clustertest.Eventually(t, "the first write has begun", func() bool { return stat(t, c.Mount(1), "log").Size() > 0 })
 	must(t, writer.Process.Kill())
 	_ = writer.Wait() // it may have finished
-	at, err := log.Seek(0, unix.SEEK_CUR)
-	if size := stat(t, c.Mount(1), "log").Size(); err != nil || at != size {
-		t.Errorf("the offset is %d of %d bytes: %v", at, size, err)
+	size := stat(t, c.Mount(1), "log").Size()
+	_, err := log.WriteString("END")
+	if errors.Is(err, unix.EIO) { // the offset has been moved
+		_, err = log.WriteString("END")
+	}
+	must(t, err)
+	if at, err := log.Seek(0, unix.SEEK_CUR); err != nil || at != size+3 {
+		t.Errorf("the line ends at %d, after %d bytes: %v", at, size, err)
 	}
 }
 

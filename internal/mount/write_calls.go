@@ -58,30 +58,6 @@ func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, leng
 		Returned: unlessStuck(returned, func() { fs.probe(f) })}
 }
 
-// doubtUnseen is for a part of a call whose length cannot be seen, as by io_uring or a 32-bit program. Unique is the number of its request.
-// Only the death of its thread can cut such a call short without a true count. So if the thread is dying when the call is found to be over,
-// and the call may have lost a part, it is dropped and the file's writers fail.
-//
-// A synced call through the pages that finished has sent an FSYNC, which ended it while the thread lived. No program ends a call with a part of
-// just maxPartBytes. Any other may have lost a part if the kernel has withdrawn a request since, or if a fatal signal may have kept more from being paged in.
-func (fs *filesystem) doubtUnseen(writer *proc.Caller, f *openFile, call proc.Call, part *client.Part, unique uint64, synced bool) {
-	if writer.IsKernelThread() {
-		return
-	}
-	thread, process := writer.Thread, writer.Process()
-	if synced && !f.direct && !part.Append && !call.NamesOffset() {
-		f.synced.expectSync(thread, part)
-	}
-	unfinished := synced && !f.direct || len(part.Data) == maxPartBytes
-	mayGoOn := f.direct && !call.IsWriteOfOneBuffer32() || !f.direct && (part.Offset+uint64(len(part.Data)))%4096 == 0
-	part.Call.Torn = func() bool {
-		return (unfinished || fs.device.LastWithdrawn() > unique || mayGoOn && process.DiesOfSignal()) && thread.IsDying()
-	}
-	// A withdrawal shows only once a later request has been read. The probe makes one.
-	returned := part.Call.Returned
-	part.Call.Returned = func() bool { return returned() && !(thread.IsDying() && fs.probe(f)) }
-}
-
 // unlessStuck returns a function that asks returned, but says false and calls instead if the answer is slow to come.
 //
 // Reading about a thread in /proc blocks while it is in execve(2). Linux 6.1 closes its files in that time,

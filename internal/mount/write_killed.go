@@ -15,7 +15,10 @@ import (
 
 // A call that was fetched whole (write_synced.go, write_paged.go) is in the file whole, even if its caller is killed. But the kernel moves the open
 // file's offset only by the parts that it sent, and asks nothing. Whoever shares that open file would write into the middle of the call.
-// So a write at that offset is refused until the mount has moved the offset to the end of the call.
+// So a write at that offset is refused.
+//
+// A seek to that very place makes no request either, so the mount cannot know that the offset is unwanted. It moves it to the end of the call only
+// after such a refusal, and fails the first write after the move as well. It never moves one that a read may go by, since a read of pages cannot be refused.
 
 // A lag is such an offset. It lasts until it has been mended, whatever other calls come meanwhile.
 type lag struct {
@@ -25,12 +28,15 @@ type lag struct {
 	syncer proc.Thread
 	// unseen says that the call may not have gone by the offset at all. So that is never moved, and a write there fails.
 	unseen bool
-	// stuck says that the last try reached no descriptor of the open file.
-	stuck atomic.Bool
-	// refused says that a write has met it, and moved that it has been mended since. The kernel does not lock the offset of an open file
-	// that only one thread has. So that thread's next try may have read the offset before the mender moved it, and is refused too.
-	refused, moved atomic.Bool
+	mend   atomic.Int32
 }
+
+// These are the stages of a lag's mending.
+const (
+	unmended = iota
+	beingMended
+	mended
+)
 
 func (l *lag) isAt(offset uint64) bool { return offset != l.end && slices.Contains(l.left, offset) }
 
@@ -63,7 +69,10 @@ func (s *syncedCall) noteSync(caller proc.Thread, err error) {
 // menderPause lets the mender queue for the offset's lock, which the refused caller holds. It only spares that caller more tries.
 const menderPause = time.Millisecond
 
-var errLags = errors.New("the file's offset lies within the write of a killed process, and cannot be moved")
+var (
+	errLags  = errors.New("the file's offset lies within the write of a killed process")
+	errMoved = errors.New("the file's offset has been moved to the end of the write of a killed process")
+)
 
 // abandon notes that the kernel will send no more of the call. It needs mu.
 func (s *syncedCall) abandon() {
@@ -92,91 +101,58 @@ func (f *openFile) giveUp(caller proc.Thread, call proc.Call, part *client.Part,
 	}
 }
 
-// noteIfOver abandons a call that has returned before its last part came. It needs mu.
-func (fs *filesystem) noteIfOver(s *syncedCall) {
-	if s.arrived > 0 && fs.countHasMoved(s.next.thread, s.next.serial) {
-		s.abandon()
-	}
-}
-
 // checkOffset refuses a write at an offset that lags. EINTR leaves the offset alone, and has most programs try again.
 func (fs *filesystem) checkOffset(r *request, f *openFile, call proc.Call, part *client.Part) error {
 	s := &f.synced
 	s.mu.Lock()
-	if r.thread() != s.next.thread { // a write holds the file's lock from its first part to its last
+	// A write holds the file's lock from its first part to its last.
+	if r.thread() != s.next.thread || s.arrived > 0 && fs.countHasMoved(s.next.thread, s.next.serial) {
 		s.abandon()
 	}
-	fs.noteIfOver(s)
 	s.mu.Unlock()
 	l := s.lagging()
-	switch {
-	case l == nil || part.Append || call.NamesOffset():
+	if l == nil || part.Append || call.NamesOffset() {
 		return nil
+	}
+	switch stage := l.mend.Load(); {
+	case stage == mended:
+		s.lag.CompareAndSwap(l, nil)
+		return errMoved
+	case stage == beingMended:
 	case !l.isAt(part.Offset):
 		if call.Buffers() > 0 { // which went by the open file's offset, so that has moved
 			s.lag.CompareAndSwap(l, nil)
 		}
 		return nil
-	case l.unseen:
+	case l.unseen || f.reads || call.Buffers() == 0:
 		return errLags
-	}
-	if l.refused.Store(true); l.moved.Load() {
-		s.lag.CompareAndSwap(l, nil)
-		return syscall.EINTR
-	}
-	stuck := l.stuck.Load()
-	if s.mending.TryLock() {
-		go func() {
-			defer s.mending.Unlock()
-			fs.mend(f)
-		}()
-	}
-	if stuck {
+	case l.mend.CompareAndSwap(unmended, beingMended) && !fs.beginMend(f, l, r.thread(), uint32(call.Args[0])):
+		l.mend.Store(unmended)
 		return errLags
 	}
 	time.Sleep(menderPause)
 	return syscall.EINTR
 }
 
-// mendOffset is for a close, as by the killed process. So whoever waits for that process finds the offset true.
-func (fs *filesystem) mendOffset(f *openFile) {
-	s := &f.synced
-	if s.mu.TryLock() { // or else a call is under way
-		fs.noteIfOver(s)
-		s.mu.Unlock()
+// beginMend reports whether it has got a copy of the writer's descriptor. The seek through that waits until the writer has been answered.
+func (fs *filesystem) beginMend(f *openFile, l *lag, writer proc.Thread, descriptor uint32) bool {
+	d, found := writer.Descriptor(descriptor)
+	if !found || d.File != (proc.File{Device: fs.number, Inode: uint64(f.Inode())}) {
+		return false
 	}
-	if s.lagging() != nil {
-		s.mending.Lock()
-		defer s.mending.Unlock()
-		fs.mend(f)
-	}
-}
-
-// mend seeks through a copy of some process's descriptor. It needs f.synced.mending.
-func (fs *filesystem) mend(f *openFile) {
-	l := f.synced.lagging()
-	if l == nil || l.unseen || l.moved.Load() {
-		return
-	}
-	for d := range proc.AllDescriptors() {
-		if d.File != (proc.File{Device: fs.number, Inode: uint64(f.Inode())}) {
-			continue
-		}
+	begun := make(chan bool, 2)
+	go func() {
 		fs.borrow(d, func(fd int, handle *client.Handle) {
 			if handle != f.Handle {
 				return
 			}
-			at, err := unix.Seek(fd, 0, unix.SEEK_CUR)
-			if err == nil && l.isAt(uint64(at)) {
-				_, err = unix.Seek(fd, int64(l.end), unix.SEEK_SET)
+			begun <- true
+			if at, err := unix.Seek(fd, 0, unix.SEEK_CUR); err == nil && l.isAt(uint64(at)) {
+				_, _ = unix.Seek(fd, int64(l.end), unix.SEEK_SET) // the next write fails in any case
 			}
-			if l.moved.Store(err == nil); err == nil && !l.refused.Load() {
-				f.synced.lag.CompareAndSwap(l, nil)
-			}
+			l.mend.Store(mended)
 		})
-		if l.moved.Load() || f.synced.lag.Load() != l {
-			return
-		}
-	}
-	l.stuck.Store(true)
+		begun <- false
+	}()
+	return <-begun
 }

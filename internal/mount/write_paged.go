@@ -14,7 +14,7 @@ import (
 // The kernel sends no more parts of a write once its caller is killed. The rest of a direct one is in the draft by then (write_synced.go).
 // That of a write through the pages must not be, since the pages would lack it. So the mount keeps a copy of the rest. If the call
 // ends early and its caller is dying, the mount writes that copy before anything else happens to the file, and has the pages dropped.
-// A call of over maxPartBytes has no copy. If it is killed it is dropped, and fails the file's writers. So is one whose length cannot be seen: see doubtUnseen in write_calls.go.
+// A call of over maxPartBytes has no copy. If it is killed it is dropped, and fails the file's writers. So is one whose length cannot be seen: see write_unseen.go.
 
 // A pagedCall is a write through the pages of which the kernel has more to send. A file has one at most, since it holds the file's lock.
 type pagedCall struct {
@@ -24,6 +24,8 @@ type pagedCall struct {
 	start  uint64
 	seeks  bool // it goes by the open file's offset
 	syncs  bool // and then leaves that at start, if the kill keeps its FSYNC from being sent
+	// replaceable says that its thread may be killed without a trace; see proc.Caller.IsReplaceable.
+	replaceable bool
 	// copied says that rest has the bytes. The call then cannot end early without being killed, or told of an error.
 	copied atomic.Bool
 
@@ -57,7 +59,7 @@ func (fs *filesystem) watchPaged(r *request, f *openFile, call proc.Call, part *
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if returned := part.Call.Returned; c.left > length {
-		part.Call.Torn = func() bool { return c.copied.Load() || c.thread.IsKilled() || c.thread.Leader() == 0 }
+		part.Call.Torn = func() bool { return c.copied.Load() || c.replaceable || c.thread.IsKilled() || c.thread.Leader() == 0 }
 		part.Call.Returned = func() bool {
 			over := returned()
 			if over && fs.pagedCallOf(f.Inode()) == c {
@@ -97,6 +99,7 @@ func beginPagedCall(r *request, f *openFile, call proc.Call, part *client.Part, 
 	}
 	c := &pagedCall{file: f, thread: r.thread(), serial: part.Call.Serial, start: part.Offset, seeks: seeks, syncs: seeks && synced, left: write.Length(),
 		rest: client.Part{Offset: part.Offset, Append: part.Append, Author: part.Author}}
+	c.replaceable = c.left > maxPartBytes && r.asker().IsReplaceable()
 	if goesOn && c.left <= maxPartBytes {
 		all := write.Read(make([]byte, c.left), 0, part.Offset)
 		// A filesystem that is stacked on this one may be writing other bytes than its caller's.

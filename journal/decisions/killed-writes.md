@@ -29,11 +29,27 @@ We knew that a write by io_uring could be left in part through the pages. The ne
 The kernel numbers a request before it withdraws it, so a killed part leaves a gap in the numbers (`fusedev/withdrawals.go`). The kernel can also stop without a request, if it must page in the caller's buffer.
 So a part of just 1,044,481 bytes counts too, and so does a fatal signal after any part that may have had a successor.
 
-That leaves a process that ends by its own `exit` while its ring or another thread is in a write, whose buffer is not in memory, and which is direct with several buffers or, before Linux 6.6, unsynced through the pages.
-`fuse_fill_write_pages` and `fuse_get_user_pages` then fail before a request is made, and the call returns a short count, as for bad memory. The mount gets the very requests of a program that wrote just those bytes and exited without `close`.
-An error would drop that program's finished write, so we give none. We did not try to reproduce it. [A second reader](../fault-tests.md#the-fourth-reading) confirmed that no request tells the two apart. That rules out a cure, but not a refusal, and `execve` leaves the same gap.
+That left a process that ends by its own `exit` or `execve` while its ring or another thread is in a write whose next buffer is not in memory.
+`fuse_fill_write_pages` and `fuse_get_user_pages` then fail before a request is made. The mount gets the very requests of a program that wrote just those bytes and exited without `close`.
+We first called that the kernel's doing. [A second reader](../fault-tests.md#the-fourth-reading) pointed out that this rules out only a cure by requests.
+`write-cut-by-an-exit-is-absent` then forced it with `userfaultfd`: 12 of 12 such writes were left in part.
 
-It costs a false error where a finished write meets those signs, which `docs/races.md` describes. An ordinary write pays nothing.
+So we turned the rule round (`write_unseen.go`). A call whose thread is dying is dropped unless something proves that it was not cut short.
+
+| Proof | For |
+|---|---|
+| Its length is in its caller's registers or memory, and that many bytes came | `io_submit` and 32-bit calls |
+| Its process had taken every result from its ring. The mount holds a copy of the ring's descriptor, so it can ask after the process has gone. | io_uring |
+| No part can follow its last | Writes through the pages that end within a page, splices and core dumps |
+
+Now none of the 12 shows, and the 6 writes that finished before an exit without `close` are kept. Two more gaps turned up on the way, by reading.
+A kill can shorten a direct part of any call, even a plain `write`, and the mount may read that part before the kernel withdraws it. It is now refused.
+And a thread that calls `execve` takes over the first thread's number, so that thread's death does not show. Its short calls are dropped without that sign.
+
+We did not build a look at the ring's entries, which may have been overwritten, nor a look at the worker just after each reply, which would race with the program's exit.
+
+It costs a false error to a process that ends without `close` while its ring has a timeout or another request outstanding. Each part from a ring costs a listing of the process's descriptors, and a `writev` one look at its signals.
+A ring whose descriptor has been closed is not found. That gives an error, unless the same process has a second ring that is busy at that moment and reaped at its end. We did not try that.
 
 ## Pages that no request announced
 
@@ -60,12 +76,16 @@ The second was a recall that took the file's lock and ended the call in the clie
 
 `fuse_file_llseek` sends no request for `SEEK_SET` or `SEEK_CUR`, and `vfs_setpos` changes nothing if the offset is the same. So a process that has sought to that place looks just like one that has not, and one of the two is served wrongly.
 
-| Option | Who is served wrongly |
+| Option | Outcome |
 |---|---|
-| Leave the offset, and refuse writes there | Everybody who shares it. `{ job; echo END; } >log` loses each later line with `EIO`. `lseek` and `read` still go by the false offset, and `lseek` cannot be refused. |
-| **Move it** | Only a process that seeks to that very byte before the killed one has closed its descriptor. |
+| Move the offset as the killed process exits | What we had. The seek is undone in silence, and the next write lands elsewhere. |
+| Never move it, and refuse writes there | Nothing is wrong, but `{ job; echo END; } >log` loses each later line. |
+| Queue a seek on the offset's lock before the kill | Not built. The lock is not fair, so another seek can pass it. |
+| **Move it only after a write there has been refused, and fail the first write after the move** | No byte lands in a wrong place without an error. A shell's log loses two lines, and goes on. |
 
-No error can reach the seek, so we kept the second. `seek-into-a-killed-write-stays` shows it. [A second reader](../fault-tests.md#the-fourth-reading) confirmed that the seek leaves no trace. The write after it could still be refused, so this is a choice between two harms.
+Until a write has been refused, the offset is just where the kernel or the program put it. The second error is needed because a program may seek again before the move.
+A read of cached pages cannot be refused, so a descriptor that can read gets the second option. `seek-into-a-killed-write-stays` now holds.
+The move goes through the refused writer's own descriptor, so the search of every process and the work at `close` are gone.
 
 ## A lock that outlasted its `EBADF`
 

@@ -27,7 +27,6 @@ const (
 // WriteFlags returns those of the flags in mask that a write to the inode was made with, and whether it may have others that cannot be seen.
 // It fails if one io_submit(2) has writes to the inode that differ in them.
 func (t Thread) WriteFlags(call Call, inode uint64, mask uint32) (flags uint32, hidden, ok bool) {
-	const sysIOSubmit386 = 248 // no call of amd64 that writes has it
 	if call.Number != unix.SYS_IO_SUBMIT {
 		return uint32(call.writeFlags()) & mask, call.Number < 0 || call.Number == unix.SYS_IO_URING_ENTER || call.Number == sysIOSubmit386, true
 	}

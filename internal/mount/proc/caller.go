@@ -150,3 +150,19 @@ func (c *Caller) IsKernelThread() bool { return c.field("VmSize") == "" }
 // IsExecuting reports whether execve(2) has given the caller new memory, and has yet to load the program. It closes
 // its files then, and on some kernels holds a lock meanwhile that most of its files in /proc wait for. This one does not.
 func (c *Caller) IsExecuting() bool { return c.field("VmExe") == "0 kB" }
+
+// WritesOwnMemory reports whether the bytes of the caller's write come from its process's memory, and not from the kernel's, as a splice's or a core dump's do.
+func (c *Caller) WritesOwnMemory() bool {
+	call := c.Call()
+	return (call.Buffers() > 0 || call.Number == unix.SYS_IO_SUBMIT || c.ServesRing() ||
+		call.is386(sysWrite386, sysPwrite386, sysWritev386, sysPwritev386, sysPwritev2386, sysIOSubmit386)) && c.field("CoreDumping") != "1"
+}
+
+// ServesRing reports whether the caller is carrying out a request of an io_uring.
+func (c *Caller) ServesRing() bool {
+	number := c.Call().Number
+	return number == unix.SYS_IO_URING_ENTER || number < 0 && bytes.HasPrefix(c.once("status", &c.status), []byte("Name:\tiou-"))
+}
+
+// IsReplaceable reports whether the caller is the first of several threads. If another calls execve(2), that takes over its number, and so hides its death.
+func (c *Caller) IsReplaceable() bool { return c.Process() == c.Thread && c.field("Threads") != "1" }

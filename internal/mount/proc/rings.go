@@ -1,8 +1,11 @@
 package proc
 
 import (
+	"fmt"
+	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -44,4 +47,62 @@ func waitingPolls(info string) (polls uint32) {
 		}
 	}
 	return polls
+}
+
+// HeldRings are copies of a process's descriptors of io_urings, which show how far it had got even once it has gone.
+type HeldRings struct {
+	mu    sync.Mutex
+	files []*os.File
+}
+
+// HoldBusyRings returns those that have a request outstanding. They keep their requests and files alive, so they must soon be closed.
+func (t Thread) HoldBusyRings() *HeldRings {
+	held := &HeldRings{}
+	for _, name := range t.ringsAmong(namesIn(t.path("fd"))) {
+		number, _ := strconv.Atoi(name)
+		fd, err := Descriptor{pid: int(t), number: number}.Copy()
+		if err != nil {
+			held.Close()
+			break
+		}
+		if ring := os.NewFile(uintptr(fd), "io_uring"); ringMayRead(func() string { return ownInfo(ring) }) {
+			held.files = append(held.files, ring)
+		} else {
+			ring.Close()
+		}
+	}
+	return held
+}
+
+func ownInfo(f *os.File) string { return "\n" + glance(fmt.Sprint("/proc/self/fdinfo/", f.Fd())) }
+
+// AreReaped reports whether the process has taken the result of each request that is not a poll. It is false if no ring is held.
+func (h *HeldRings) AreReaped() bool {
+	if h == nil {
+		return false
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, ring := range h.files {
+		if ringMayRead(func() string { return ownInfo(ring) }) {
+			return false
+		}
+		if info := []byte(ownInfo(ring)); field(info, "CqHead") == "" || field(info, "CqHead") != field(info, "CqTail") {
+			return false
+		}
+	}
+	return len(h.files) > 0
+}
+
+// Close may be called again, and on nil.
+func (h *HeldRings) Close() {
+	if h == nil {
+		return
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, ring := range h.files {
+		ring.Close()
+	}
+	h.files = nil
 }
