@@ -22,6 +22,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/history"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lease"
@@ -32,6 +33,7 @@ import (
 	"github.com/paddockfs/paddock/internal/meta/grant"
 	"github.com/paddockfs/paddock/internal/meta/populate"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
+	"github.com/paddockfs/paddock/internal/meta/snapshot"
 	"github.com/paddockfs/paddock/internal/meta/traffic"
 	"github.com/paddockfs/paddock/internal/meta/usage"
 	"github.com/paddockfs/paddock/internal/net/route"
@@ -97,7 +99,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Name: cfg.Name, Addr: cfg.Addr, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas, ReplicasGrow: cfg.ReplicasGrow, Sets: cfg.Sets,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
 		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers, NearBlockServers: cfg.NearBlockServers,
-		Grace: cfg.Grace, Gate: lookout, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
+		Grace: cfg.Grace, Gate: lookout, Wrap: history.Keeping, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
 		Peers: cfg.Peers, HighWater: cfg.HighWater, NoteHighWater: cfg.NoteHighWater, LastWrite: cfg.LastWrite, Salvaged: salvaged, MigrateRow: schema.Migrate, DomainOf: cfg.DomainOf,
 		ShowsChange: func(key []byte) bool { return schema.TableOf(kv.Key(key)) == schema.Receipts },
 	})
@@ -106,7 +108,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	pool.AllowDetours(detoursToBlockServers(s.Router(), cfg.Addr))
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) { grantor.Lead(ctx, s, p) })
-	assemble(cfg, s, pool, server, grantor, usage.Start(usage.Config{Store: s, Lookout: lookout, Server: server, Log: cfg.Log, Metrics: cfg.Metrics}))
+	assemble(cfg, s, pool, server, grantor, lookout, usage.Start(usage.Config{Store: s, Lookout: lookout, Server: server, Log: cfg.Log, Metrics: cfg.Metrics}))
 	reclaim.Start(reclaim.Config{Store: s, Lookout: lookout, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	check.Start(check.Config{Store: s, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	populate.Serve(server, s)
@@ -144,7 +146,7 @@ func detoursToBlockServers(router *route.Router, own string) func(addr string) [
 }
 
 // assemble gives the store its duties and the server its methods.
-func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server, grantor *grant.Grantor, quotas *usage.Keeper) {
+func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server, grantor *grant.Grantor, lookout *reclaim.Lookout, quotas *usage.Keeper) {
 	holders := lease.NewHolders(s)
 	var keeper *lease.Keeper
 	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, TooFewHosts: cfg.TooFewHosts, Grace: cfg.Grace, Lease: cfg.Lease,
@@ -158,6 +160,7 @@ func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server, 
 		}
 	})
 	backup.Start(backup.Config{Store: s, Arenas: arenas, Pool: pool, Server: server, Log: cfg.Log})
+	snapshot.Start(snapshot.Config{Store: s, Lookout: lookout, Server: server, Hints: arenas.Hints, CallerOf: callerOf, Log: cfg.Log, Metrics: cfg.Metrics})
 	traffic.ServePaths(server, s)
 	arbiter := delegation.NewArbiter(server, s, holders, cfg.Lease)
 	s.WhileLeading(arbiter.Lead)

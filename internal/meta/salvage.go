@@ -7,6 +7,7 @@ import (
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/meta/snapshot"
 )
 
 // salvaged is part of the step that takes a partition back in time, so it is done before any leader runs.
@@ -20,5 +21,6 @@ func salvaged(tx kv.Tx, p paddock.Partition, leap kv.Leap, uneven bool) {
 	if p == paddock.Control {
 		lease.Salvaged(tx, leap)
 		arena.Salvaged(tx, leap)
+		snapshot.Pause(tx)
 	}
 }

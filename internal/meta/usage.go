@@ -14,6 +14,9 @@ import (
 
 func (f *files) serveUsage(server *wire.Server) {
 	api.SetQuota.Handle(server, f.setQuota)
+	api.Exclude.Handle(server, func(ctx context.Context, r *api.ExcludeRequest) (*api.ExcludeReply, error) {
+		return alter(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.ExcludeReply, error) { return c.Exclude(r) })
+	})
 	api.Usage.Handle(server, func(ctx context.Context, r *api.UsageRequest) (*api.UsageReply, error) {
 		r.Caller = callerOf(ctx, r.Caller)
 		return asLeader(ctx, f, r.Dir.Partition(), f.usage.Usage, r)

@@ -73,6 +73,8 @@ type Config struct {
 	// MigrateRow, if not nil, returns the value that a row of an older format has in paddock.Format. It must be a pure function.
 	MigrateRow func(from int, k kv.Key, value []byte) []byte
 
+	// Wrap, if not nil, stands between each attempt at an Update and its transaction.
+	Wrap    func(kv.Tx) kv.Tx
 	Gate    kv.Gate               // may be nil
 	Log     *slog.Logger          // may be nil
 	Metrics prometheus.Registerer // may be nil

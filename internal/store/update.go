@@ -64,7 +64,11 @@ func (s *Store) newTicket() ticket { return ticket{time.Now().UnixNano(), s.nonc
 
 func (t *tx) attempt(fn func(kv.Tx) error, mayChange bool) error {
 	t.reset()
-	result := fn(t)
+	var given kv.Tx = t
+	if wrap := t.store.config.Wrap; wrap != nil && mayChange {
+		given = wrap(t)
+	}
+	result := fn(given)
 	switch {
 	case t.broken != nil:
 		return t.broken

@@ -3,6 +3,7 @@ package namespace
 import (
 	"iter"
 
+	"github.com/paddockfs/paddock/internal/fs/history"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 )
@@ -106,6 +107,10 @@ func (n node) release(tx kv.Tx, e *schema.Extent, length uint32) {
 	}
 	if owner.Live > 0 {
 		putOwner(tx, n.id.Partition(), piece, owner)
+		return
+	}
+	if history.Needs(tx, n.id.Partition(), piece) {
+		passToHolder(tx, n.id.Partition(), piece, owner)
 		return
 	}
 	n.bury(tx, piece, certain)

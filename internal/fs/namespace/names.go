@@ -32,6 +32,7 @@ func (c *Call) Make(r *api.MakeRequest, fresh paddock.Inode) (*api.MakeReply, er
 		return nil, err
 	}
 	n := node{fresh, record}
+	n.bornIn(c.Tx, p.dir.isScratch())
 	if r.Acquire && n.kind() == syscall.S_IFREG {
 		n.Writer = r.ID.Epoch
 	}

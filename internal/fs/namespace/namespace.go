@@ -17,7 +17,7 @@
 //   - Following Links from any named directory leads to the root.
 //   - A file's extents do not overlap or pass its size, and add up to Allocated. Readers see less while it has a Cut.
 //   - An inode that has a name is counted once in the usage of the directories above it (sizes.go).
-//   - A piece has an Owner, whose Live adds up its extents, until it is Dead.
+//   - A piece has an Owner, whose Live adds up its extents, until it is Dead. Snapshots may put that off (snapshots.go).
 //   - A change to a file's bytes or attributes writes its Inode key, and a change
 //     to a directory's entries writes its ChangeTime key. Caches depend on this.
 package namespace
@@ -127,6 +127,9 @@ func loadFile(tx kv.Tx, id paddock.Inode) (node, error) {
 func (n node) save(tx kv.Tx) {
 	n.SizeCopy = n.Size + 1
 	Recharge(tx, n.id, n.Inode)
+	if n.unlinked() {
+		n.hide(tx)
+	}
 	if n.unlinked() && !n.InTrash() {
 		n.dropQuota(tx)
 	}

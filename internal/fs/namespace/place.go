@@ -107,6 +107,9 @@ func (c *Call) relink(from, to place, n node) {
 func (c *Call) putEntry(p place, n node) {
 	schema.Put(c.Tx, schema.EntryKey(p.dir.id, p.name), &schema.Entry{Inode: n.id, Type: n.kind()})
 	c.inheritTrash(p.dir, n)
+	if !p.dir.isScratch() {
+		LeaveScratch(c.Tx, n.id, n.Inode)
+	}
 	if n.IsDir() {
 		c.Tx.Add(schema.SubdirectoriesKey(p.dir.id), 1)
 	}

@@ -136,7 +136,7 @@ func (c *Call) mayReparent(from, to place, n node) error {
 	if !n.IsDir() || from.dir.id == to.dir.id {
 		return nil
 	}
-	return access.Check(n.attr(), &c.Caller, access.Write)
+	return firstOf(access.Check(n.attr(), &c.Caller, access.Write), n.mayLeaveScratch(to.dir))
 }
 
 // checkNoLoop refuses to move a directory beneath itself. It reads every

@@ -4,6 +4,7 @@ import (
 	"syscall"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/history"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 )
@@ -110,6 +111,6 @@ func ChargeOld(tx kv.Tx, id paddock.Inode) {
 // chargeIfOld does not call save, which would hide a damaged size from fsck.
 func (n node) chargeIfOld(tx kv.Tx) {
 	if IsUncharged(n.Inode) && Recharge(tx, n.id, n.Inode) {
-		schema.Put(tx, schema.InodeKey(n.id), n.Inode)
+		schema.Put(history.Unseen(tx), schema.InodeKey(n.id), n.Inode)
 	}
 }

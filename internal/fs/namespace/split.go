@@ -1,7 +1,10 @@
 package namespace
 
 import (
+	"errors"
+
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/history"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 )
@@ -27,10 +30,10 @@ type Thinned struct {
 	owner *schema.Owner
 }
 
-// ThinnedAt returns nil if p has no such piece at that place, or if its Owner and its extents do not agree on how much is in use.
+// ThinnedAt returns nil if p has no such piece at that place, if a snapshot uses it, or if its Owner and its extents do not agree on how much is in use.
 func ThinnedAt(tx kv.Tx, p paddock.Partition, arena paddock.ArenaID, offset uint64) *Thinned {
 	owner := schema.Decoded[schema.Owner](tx.Get(schema.OwnerKey(p, arena, offset)))
-	if owner == nil || !owner.IsWorthSplitting() || owner.Inode.Partition() != p {
+	if owner == nil || !owner.IsWorthSplitting() || owner.Inode.Partition() != p || history.Holds(tx, p, arena, offset) {
 		return nil
 	}
 	file, err := loadFile(tx, owner.Inode)
@@ -90,6 +93,9 @@ func (t *Thinned) Split(tx kv.Tx, parts []schema.Piece) bool {
 		}
 	}
 	t.buryStretch(tx, end, t.Piece.End())
+	if history.Holds(tx, p, t.Piece.Arena, t.Piece.Offset) {
+		tx.Fail(errors.New("a split has put its piece in history"))
+	}
 	return true
 }
 
@@ -97,7 +103,7 @@ func (t *Thinned) keepPart(tx kv.Tx, part *schema.Piece, extents []schema.Extent
 	p, skipped := t.file.id.Partition(), uint32(part.Offset-t.Piece.Offset)
 	owner := &schema.Owner{Inode: t.file.id, Start: t.owner.Start + uint64(skipped), Length: part.Length, Origins: t.owner.Origins.OfPart(skipped, part.Length)}
 	for _, e := range extents {
-		t.file.putExtent(tx, &schema.Extent{Start: e.Start, Skip: e.Skip - skipped, Length: e.Length, Piece: *part})
+		t.file.putExtent(history.Unseen(tx), &schema.Extent{Start: e.Start, Skip: e.Skip - skipped, Length: e.Length, Piece: *part})
 		owner.Live += e.Length
 	}
 	putOwner(tx, p, part, owner)

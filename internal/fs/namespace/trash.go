@@ -215,6 +215,7 @@ func (c *Call) truncateIntoTrash(file node, old *schema.Inode) (kept bool) {
 	}
 	heir := node{c.Spare, &schema.Inode{Mode: old.Mode, UID: old.UID, GID: old.GID, ACL: old.ACL, Size: old.Size,
 		Atime: old.Atime, Mtime: old.Mtime, Ctime: c.Now, Version: old.Version}}
+	heir.bornIn(c.Tx, file.isScratch())
 	rows := c.rowsForHeir(file, heir, old.EmptiedAt)
 	if len(rows) == 0 {
 		return false

@@ -7,6 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/history"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 )
@@ -26,7 +27,7 @@ func Free(tx kv.Tx, id paddock.Inode) (done bool) {
 			n.save(tx)
 			return false
 		}
-		if !n.resize(tx, 0) {
+		if !n.resize(tx, 0) || !n.thinXattrs(tx) {
 			n.Freeing = true
 			n.save(tx)
 			return false
@@ -38,6 +39,21 @@ func Free(tx kv.Tx, id paddock.Inode) (done bool) {
 	}
 	tx.Delete(schema.UnlinkedKey(id))
 	return true
+}
+
+// xattrsPerStep of the largest fit in a transaction, together with their history.
+const xattrsPerStep = 64
+
+// thinXattrs reports whether so few are left that erase can take them. Otherwise it takes some.
+func (n node) thinXattrs(tx kv.Tx) bool {
+	if n.Xattrs <= xattrsPerStep {
+		return true
+	}
+	for _, key := range kv.ScanKeys(tx, schema.Xattrs.Of(n.id), xattrsPerStep) {
+		tx.Delete(key)
+	}
+	n.Xattrs -= xattrsPerStep
+	return false
 }
 
 func (n node) erase(tx kv.Tx) {
@@ -136,10 +152,11 @@ func (n node) repoint(tx kv.Tx, owner *schema.Owner, from, to *schema.Piece) (le
 	for e := range n.extents(tx, owner.Start, owner.Start+uint64(owner.Length)) {
 		if e.Piece.Equal(from) {
 			e.Piece = *to
-			n.putExtent(tx, e)
+			n.putExtent(history.Unseen(tx), e)
 			length += e.Length
 		}
 	}
+	history.Repoint(tx, n.id.Partition(), from, to)
 	schema.CountMapped(tx, n.id.Partition(), from, -int64(length))
 	schema.CountMapped(tx, n.id.Partition(), to, int64(length))
 	return length

@@ -73,6 +73,10 @@ type Inode struct {
 	Charged Charge
 	// Quota is nil unless it is a directory that has one.
 	Quota *Quota
+	// Born is the last snapshot that was taken before the inode was made. HiddenFrom, unless it is zero, is the first that was
+	// taken after it had lost its last name or become scratch. Only those in between see it; see SeenBy.
+	Born, HiddenFrom SnapshotNumber
+	Scratch          Scratch
 }
 
 // A Cut is the part of a file that readers must take for gone. The rest of the record still counts what it holds.

@@ -147,8 +147,8 @@ func (z *Entry) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 39
-	o = append(o, 0xdc, 0x0, 0x27)
+	// array header, size 42
+	o = append(o, 0xdc, 0x0, 0x2a)
 	o = msgp.AppendUint32(o, z.Mode)
 	o = msgp.AppendUint32(o, z.UID)
 	o = msgp.AppendUint32(o, z.GID)
@@ -263,6 +263,21 @@ func (z *Inode) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Quota")
 			return
 		}
+	}
+	o, err = z.Born.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Born")
+		return
+	}
+	o, err = z.HiddenFrom.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "HiddenFrom")
+		return
+	}
+	o, err = z.Scratch.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Scratch")
+		return
 	}
 	return
 }
@@ -720,6 +735,30 @@ func (z *Inode) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Born.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Born")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.HiddenFrom.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HiddenFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Scratch.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Scratch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -771,6 +810,7 @@ func (z *Inode) Msgsize() (s int) {
 	} else {
 		s += z.Quota.Msgsize()
 	}
+	s += z.Born.Msgsize() + z.HiddenFrom.Msgsize() + z.Scratch.Msgsize()
 	return
 }
 

@@ -30,6 +30,12 @@
 //	g key              mark      some mount may have the key cached
 //	w watch            name      the credential of a mount that caches from this partition
 //	c name             counter   see Counter
+//	f                  SnapshotHead
+//	N number           Snapshot  one that is listed
+//	J number           counter   present until the history of a deleted snapshot has been pruned
+//	H inode key number OldValue  what a key of the inode had at a snapshot
+//	j number key       counter   present with each H row
+//	R arena offset row counter   present with each H row that has an extent of that piece
 //
 // An inode's entries, extents and reverse map live in the inode's partition.
 // The control partition also has:
@@ -47,6 +53,7 @@
 //	W arena            counter   present while the arena may hold bytes that nothing refers to
 //	C                  Scrub     the scrubber's settings and cursors
 //	K                  Backup    the backup that is open
+//	O                  SnapshotSchedule
 //
 // A record's fields are stored by position. Add new ones at its end, and never remove one. Times are nanoseconds since 1970.
 package schema
@@ -92,6 +99,12 @@ const (
 	GrantMarks      Table = 'g'
 	WatchMarks      Table = 'w'
 	Counters        Table = 'c'
+	SnapshotHeads   Table = 'f'
+	Snapshots       Table = 'N'
+	Prunes          Table = 'J'
+	History         Table = 'H'
+	HistoryIndex    Table = 'j'
+	PieceReferences Table = 'R'
 
 	Epochs       Table = 'E'
 	LatestEpochs Table = 'L'
@@ -106,6 +119,8 @@ const (
 	Sweeps       Table = 'W'
 	Scrubs       Table = 'C'
 	Backups      Table = 'K'
+
+	SnapshotSchedules Table = 'O'
 )
 
 const fieldsStart = 3

@@ -52,6 +52,9 @@ func (i *Inode) storeSerials() {
 // AddLink gives the inode a new link.
 func (i *Inode) AddLink(link Link) {
 	i.storeSerials()
+	if i.Scratch == NotScratch {
+		i.HiddenFrom = 0
+	}
 	i.LastSerial++
 	i.Links, i.Serials = append(i.Links, link), append(i.Serials, i.LastSerial)
 }

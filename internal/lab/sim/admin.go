@@ -106,13 +106,16 @@ func (c *Cluster) LiveBytes() (total uint64) {
 	return total
 }
 
-// RemoveEverything checks the totals, deletes every file, stops the mounts, and waits for empty disks.
-func (c *Cluster) RemoveEverything() {
+// RemoveEverything checks the totals, deletes every file, takes any last steps, stops the mounts, and waits for empty disks.
+func (c *Cluster) RemoveEverything(lastSteps ...func()) {
 	c.Helper()
 	time.Sleep(grant.Window(c.Shape.Lease)) // an impatient mount would not wait for what the dead had cached
 	c.CheckTotals(".")
 	c.Must(c.Mounts[0].RemoveAll("."))
 	c.CheckTotals(".")
+	for _, step := range lastSteps {
+		step()
+	}
 	c.unmountAll()
 	c.AwaitEmptyDisks()
 }

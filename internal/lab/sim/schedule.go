@@ -68,7 +68,7 @@ const (
 	Backups Mix = "backups"
 	// Compaction is Features with faults at one step or another of splitting and moving pieces.
 	Compaction Mix = "compaction"
-	// Features adds a show, with some of the trash, ACLs, a backup and small disks.
+	// Features adds a show, with some of the trash, ACLs, snapshots, a backup and small disks.
 	Features Mix = "features"
 )
 
@@ -132,7 +132,11 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 			c.CheckOffline(s.plantedKinds()...)
 			c.remountAll()
 		}
-		c.RemoveEverything()
+		if show != nil && show.album != nil {
+			c.RemoveEverything(func() { show.album.judgeSnapshots(cmp.Or(s.backedUpAt, time.Now())) })
+		} else {
+			c.RemoveEverything()
+		}
 		c.CheckOffline(s.plantedKinds()...)
 	})
 }

@@ -34,6 +34,7 @@ type show struct {
 	*schedule
 	keep              time.Duration // zero if there is no trash
 	hasACL, hasBackup bool
+	album             *album // nil if no snapshots are taken
 
 	mu    sync.Mutex
 	saves map[string]*save // by label
@@ -86,6 +87,7 @@ func (w *show) open(s *schedule) {
 	if w.hasACL {
 		w.Must(m.setACL(showDir, acl.DefaultName, showACL(crewUID)))
 	}
+	w.album = w.drawAlbum()
 }
 
 // run keeps the artists at work until stop.
@@ -108,6 +110,10 @@ func (w *show) run() (stop func()) {
 		repeat(w.admitAndDismiss)
 	}
 	repeat(w.shuffle)
+	if w.album != nil {
+		repeat(w.album.step)
+		repeat(w.album.takeOrDelete)
+	}
 	if w.hasQuotas() {
 		repeat(w.limit)
 	}
@@ -210,6 +216,9 @@ func (w *show) admitAndDismiss(x *strike, turn int) {
 func (w *show) close() {
 	m := w.Mounts[0]
 	w.setTrash(m, showDir, 0)
+	if w.album != nil {
+		w.setTrash(m, timelineDir, 0)
+	}
 	w.Must(m.RemoveAll(showDir))
 	w.Await("the trash has expired", w.keep+time.Minute, func() bool {
 		time.Sleep(time.Second)

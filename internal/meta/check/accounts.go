@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
@@ -31,7 +32,9 @@ func (e *examiner) recount(ctx context.Context, p paddock.Partition) (wrong []di
 	defer snapshot.Close()
 	var record schema.Inode
 	var reserved uint64
-	inodes, lastInode, inodesErr := total(snapshot, schema.Inodes.In(p), func(value []byte) int64 {
+	firstHolder := uint64(paddock.MakeInode(p, schema.FirstHolderSerial))
+	holders, _, holdersErr := total(snapshot, schema.Inodes.Between(p, firstHolder, math.MaxUint64), func([]byte) int64 { return 1 })
+	inodes, lastInode, inodesErr := total(snapshot, schema.Inodes.Between(p, 0, firstHolder), func(value []byte) int64 {
 		if record = (schema.Inode{Links: record.Links[:0]}); schema.Decode(value, &record) == nil {
 			reserved += record.Reserved.Cost()
 		}
@@ -57,7 +60,7 @@ func (e *examiner) recount(ctx context.Context, p paddock.Partition) (wrong []di
 			wrong = append(wrong, discrepancy{counter, stored, want})
 		}
 	}
-	compare(schema.InodeCount, inodes, false)
+	compare(schema.InodeCount, inodes+holders, false)
 	compare(schema.OwnedBytes, bytes, false)
 	compare(schema.ReservedBytes, int64(reserved), false)
 	compare(schema.LastArena, int64(lastArena), true)
@@ -66,7 +69,7 @@ func (e *examiner) recount(ctx context.Context, p paddock.Partition) (wrong []di
 	if last := paddock.Inode(lastInode); last != paddock.Root && last.Partition() == p {
 		compare(schema.LastSerial, int64(last.Serial()), true)
 	}
-	return wrong, errors.Join(inodesErr, arenasErr, ownersErr, tx.Err())
+	return wrong, errors.Join(holdersErr, inodesErr, arenasErr, ownersErr, tx.Err())
 }
 
 // lastEpochInUse returns the greatest epoch beyond the counter of which any partition has a row.

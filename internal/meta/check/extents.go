@@ -7,6 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/history"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
@@ -180,6 +181,9 @@ func (q *inquiry) repoint(h holding) {
 	for _, e := range q.extentsOf(ownerKey(id, h.piece), &h.owner) {
 		e.Piece = piece
 		q.putExtent(id, &e)
+	}
+	if !q.salvage.IsUnchecked { // or else it may have zeros where only history had bytes
+		history.Repoint(q.tx, id.Partition(), h.piece, &piece)
 	}
 	h.owner.Origins = h.owner.Origins.Before(&piece)
 	if note := int64(piece.Length) - int64(h.piece.Length); note != 0 {

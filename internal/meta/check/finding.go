@@ -39,6 +39,8 @@ var kinds = [...]struct {
 	StrayArena:            {"stray arena", true},
 	LeakedSpace:           {"leaked space", true},
 	WrongAccount:          {"wrong account", true},
+	LostHistory:           {"lost history", false},
+	UnusedHolder:          {"unused snapshot data", false},
 	KnownLoss:             {"known loss", false},
 }
 

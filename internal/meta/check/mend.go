@@ -8,6 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/history"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
@@ -85,12 +86,20 @@ type repairTx struct{ kv.Tx }
 
 func (t repairTx) Put(k kv.Key, value []byte) {
 	t.noteEdit(k)
-	t.Tx.Put(k, value)
+	t.through(k).Put(k, value)
 }
 
 func (t repairTx) Delete(k kv.Key) {
 	t.noteEdit(k)
-	t.Tx.Delete(k)
+	t.through(k).Delete(k)
+}
+
+// through keeps a damaged extent out of history, so that the snapshots which share it are mended too.
+func (t repairTx) through(k kv.Key) kv.Tx {
+	if schema.TableOf(k) == schema.Extents {
+		return history.Unseen(t.Tx)
+	}
+	return t.Tx
 }
 
 func (t repairTx) noteEdit(k kv.Key) {

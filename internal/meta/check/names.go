@@ -54,6 +54,9 @@ func (q *inquiry) entry(k kv.Key, value []byte, inDirectory bool) {
 	case !slices.Contains(target.Links, link):
 		f = q.find(MissingLink, func() {
 			target.AddLink(link)
+			if dir := q.inode(link.Dir); dir != nil && dir.Scratch == schema.NotScratch {
+				namespace.LeaveScratch(q.tx, entry.Inode, target)
+			}
 			q.save(entry.Inode, target)
 			q.inheritTrash(entry.Inode, target, link.Dir)
 			q.tx.Delete(schema.UnlinkedKey(entry.Inode))
@@ -78,6 +81,10 @@ func (q *inquiry) isNamed(id paddock.Inode, record *schema.Inode) bool {
 // names is the rule that an inode's links are exactly its entries, and that it has none only if it is in the trash or listed as unlinked.
 func (q *inquiry) names(id paddock.Inode, record *schema.Inode, listed bool) {
 	if record == nil {
+		return
+	}
+	if schema.IsPieceHolder(id) && len(record.Links) == 0 {
+		q.holder(id)
 		return
 	}
 	var sound []schema.Link
@@ -188,6 +195,7 @@ func (q *inquiry) attach(id paddock.Inode, record *schema.Inode, link schema.Lin
 	record.KeepLinks()
 	record.AddLink(link)
 	record.Freeing = false
+	namespace.LeaveScratch(q.tx, id, record)
 	q.save(id, record)
 	q.setEntry(link, &schema.Entry{Inode: id, Type: typeOf(record)})
 	if record.IsDir() {
@@ -214,6 +222,11 @@ func (q *inquiry) orphanage() paddock.Inode {
 
 // path returns a path of the inode, or the one that it had if it is in the trash. Where the links give out before the root, it begins with an inode's number.
 func (q *inquiry) path(id paddock.Inode) string {
+	if schema.IsPieceHolder(id) && q.exists(id) {
+		if row := q.readerOf(id); row != nil {
+			return q.pathAt(row.Number, inodeOf(row.Of))
+		}
+	}
 	var names []string
 	for seen := map[paddock.Inode]bool{}; id != paddock.Root; {
 		record := q.inode(id)

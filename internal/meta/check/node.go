@@ -52,7 +52,7 @@ func (n *node) absorb(k kv.Key, value []byte) (entry schema.Entry) {
 		if last := len(n.extents) - 1; !decodeExtent(k, value, &n.extents[last]) {
 			n.extents, n.badExtents = n.extents[:last], append(n.badExtents, k)
 		}
-	case schema.TrashEntries: // these may outlast their directory
+	case schema.TrashEntries, schema.History: // these may outlast their inode
 	default:
 		n.trimmings = append(n.trimmings, k)
 		switch table {

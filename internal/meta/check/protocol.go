@@ -60,6 +60,8 @@ const (
 	StrayArena                        // only block servers know an arena, and nothing uses it
 	LeakedSpace                       // sealed bytes belong to nothing, and nobody is about to free them
 	WrongAccount                      // a partition's counter, or a directory's usage, differs from what it counts
+	LostHistory                       // a snapshot has an extent whose piece has no Owner
+	UnusedHolder                      // a piece is kept for snapshots, and none has it
 	// KnownLoss is no problem. It is LostData that a repair has already reported.
 	KnownLoss
 )

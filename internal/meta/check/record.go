@@ -60,14 +60,20 @@ var forms = [256]form{
 	schema.Backups:         {0, false, decodes[schema.Backup]},
 	schema.MountNames:      {0, true, decodes[schema.MountName]},
 	schema.Scrubs:          {0, false, decodes[schema.Scrub]},
+
+	schema.SnapshotHeads:     {0, false, decodes[schema.SnapshotHead]},
+	schema.Snapshots:         {1, false, decodes[schema.Snapshot]},
+	schema.Prunes:            {1, false, kv.IsCounter},
+	schema.History:           {1, true, decodes[schema.OldValue]},
+	schema.SnapshotSchedules: {0, false, decodes[schema.SnapshotSchedule]},
 }
 
-// nodeTables are keyed by inode first. The ledger is every other table but the reverse map and the directories' totals.
+// nodeTables are keyed by inode first. The ledger is every other table but the reverse map, the directories' totals, and history with its marks.
 var (
 	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.UnkeptDeletes, schema.Subdirectories,
 		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes, schema.TrashEntries, schema.IncompleteFiles}
 	ledgerTables = []schema.Table{schema.Digests, schema.Thinned, schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Runners, schema.OpenIntents, schema.TrashPolicies, schema.Counters,
-		schema.PendingUsage, schema.QuotaStates,
+		schema.PendingUsage, schema.QuotaStates, schema.SnapshotHeads, schema.Snapshots, schema.Prunes, schema.SnapshotSchedules,
 		schema.Epochs, schema.LatestEpochs, schema.MountNames, schema.Arenas, schema.Placements, schema.CopySets, schema.Unhealed, schema.Tenures, schema.Spares, schema.BlockServers, schema.Sweeps, schema.Scrubs, schema.Backups}
 )
 
@@ -83,6 +89,8 @@ func wellFormed(k kv.Key) bool {
 		return false
 	}
 	switch table {
+	case schema.History:
+		return isHistoryKey(k)
 	case schema.OpenIntents:
 		file := schema.Number[paddock.Inode](k, 1)
 		return file != 0 && file.Partition() == k.Partition()
@@ -115,6 +123,8 @@ func (q *inquiry) record(k kv.Key, value []byte) {
 		q.find(BadRecord, func() { q.replace(k) }, "the value of %q does not decode", k)
 	case table == schema.TrashEntries:
 		q.trashEntry(k, schema.Decoded[schema.TrashEntry](value))
+	case table == schema.History:
+		q.historyRow(k, schema.Decoded[schema.OldValue](value))
 	case table == schema.OpenIntents:
 		q.intent(k)
 	case table == schema.Arenas:
@@ -136,8 +146,14 @@ func (q *inquiry) replace(k kv.Key) {
 		schema.Put(q.tx, k, &schema.Standing{Fenced: true})
 	case schema.UnlinkedInodes:
 		schema.Put(q.tx, k, &schema.Unlinked{Time: time.Now().UnixNano()})
-	case schema.TrashPolicies:
+	case schema.TrashPolicies, schema.Prunes:
 		q.tx.Put(k, kv.CounterValue(1))
+	case schema.History:
+		schema.Put(q.tx, k, unreadable)
+	case schema.Snapshots:
+		schema.Put(q.tx, k, &schema.Snapshot{})
+	case schema.SnapshotHeads:
+		q.mendHead(k.Partition())
 	default:
 		q.tx.Delete(k)
 	}

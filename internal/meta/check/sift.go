@@ -128,8 +128,9 @@ func (s *sieve) advance(c *column) {
 
 // nodes merges the tables that are keyed by inode, so that it meets each inode once, with all its rows.
 func (s *sieve) nodes(ctx context.Context) (err error) {
-	columns := make([]column, len(nodeTables))
-	for i, table := range nodeTables {
+	tables := append(slices.Clip(nodeTables), schema.History)
+	columns := make([]column, len(tables))
+	for i, table := range tables {
 		columns[i].rows = s.snapshot.Iterate(table.Between(s.Partition, s.From, s.To))
 		defer func() { err = errors.Join(err, columns[i].rows.Close()) }()
 		s.advance(&columns[i])

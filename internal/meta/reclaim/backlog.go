@@ -62,7 +62,7 @@ func (l *Lookout) Enter(ctx context.Context, term <-chan struct{}, p paddock.Par
 		case schema.TrashEntries:
 			k = table.In(p).From // all that matters is that there is one
 			fallthrough
-		case schema.UnlinkedInodes, schema.DeadPieces, schema.Thinned, schema.Sweeps, schema.TrashPolicies, schema.PendingUsage, schema.QuotaStates:
+		case schema.UnlinkedInodes, schema.DeadPieces, schema.Thinned, schema.Sweeps, schema.TrashPolicies, schema.PendingUsage, schema.QuotaStates, schema.Prunes:
 			if origin != ^uint64(table) {
 				news = append(news, k)
 			}
