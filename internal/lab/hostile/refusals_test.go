@@ -20,6 +20,7 @@ var forMounts = strings.Fields(`
 	Lookup GetAttr Open Extents List Beneath Make Link Remove Rename SetAttr Publish Allocate Reserved HasRoom SetIntent SetRunning
 	GetXattr ListXattrs SetXattr SetLock TestLock Clock Delegate Claim Recalls SetTrash ListTrash Restore Purge
 	Usage SetQuota ListQuotas AdmitWrite Limits
+	NameSnapshots PastLookup PastGetAttr PastOpen PastExtents PastList PastGetXattr PastListXattrs Changes Exclude
 	grant.Poll grant.Polls grant.Fetch grant.FetchShelf grant.Hold
 	block.Write block.Read block.Waive`)
 
