@@ -8,6 +8,21 @@ fi
 ip link set lo up
 dir=$PADDOCK_DIR paddock=${PADDOCK:-$(dirname "$(realpath "$0")")/../bin/paddock}
 
+# delay_packets MICROSECONDS makes every round trip on the loopback addresses that much longer.
+delay_packets() {
+	local program
+	program=$(dirname "$paddock")/delay
+	cc -O2 -o "$program" "$(dirname "${BASH_SOURCE[0]}")/delay.c"
+	ip tuntap add slow mode tun multi_queue
+	ip link set slow up mtu 60000 txqueuelen 10000
+	for _ in 1 2 3 4; do "$program" slow $(($1 / 2)) & disown; done
+	echo 1 | tee /proc/sys/net/ipv4/conf/slow/{route_localnet,accept_local} >/dev/null
+	ip route add 127.0.0.0/8 dev slow src 127.0.0.1 table 100
+	ip rule add pref 2 table local
+	ip rule add pref 1 iif lo ipproto tcp table 100
+	ip rule del pref 0
+}
+
 up() { local said; said=$("$paddock" up --detach --on-fence resume "$@" 2>&1) || { tail -3 <<<"$said" >&2 && exit 1; }; }
 
 mounts() { seq -s, -f "$dir/mnt/mount%g" "$@"; }
