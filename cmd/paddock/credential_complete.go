@@ -23,6 +23,8 @@ const (
 	completionPause = 20 * time.Millisecond
 	// stragglerWait is how long the other servers are waited for once one has a complete list.
 	stragglerWait = 250 * time.Millisecond
+	// meetingTime is left to servers that have just begun to admit each other. Those that have moved are found only by calling in.
+	meetingTime = 500 * time.Millisecond
 )
 
 // standings say how the lists of the metadata servers that answered stand.
@@ -103,6 +105,9 @@ func (c *console) completeRevocations(ctx context.Context, addr string, isForRes
 	} else if err := c.giveList(ctx, authority, server, state.Challenge); err != nil {
 		return state, err
 	} else {
+		if isForRestore && state.BarsAll() {
+			wait.For(ctx, meetingTime)
+		}
 		state.Signed, state.Cleared = true, true
 	}
 	for state.Signed && state.Known && !state.Complete && wait.For(ctx, completionPause) { // the server stores that first
