@@ -23,8 +23,8 @@ const (
 	completionPause = 20 * time.Millisecond
 	// stragglerWait is how long the other servers are waited for once one has a complete list.
 	stragglerWait = 250 * time.Millisecond
-	// meetingTime is left to servers that have just begun to admit each other. Those that have moved are found only by calling in.
-	meetingTime = 500 * time.Millisecond
+	// meetingTime is left to servers that have just begun to admit each other. They have yet to judge their disks, and to hear of those that have moved.
+	meetingTime = time.Second
 )
 
 // standings say how the lists of the metadata servers that answered stand.
@@ -105,7 +105,7 @@ func (c *console) completeRevocations(ctx context.Context, addr string, isForRes
 	} else if err := c.giveList(ctx, authority, server, state.Challenge); err != nil {
 		return state, err
 	} else {
-		if isForRestore && state.BarsAll() {
+		if state.BarsAll() {
 			wait.For(ctx, meetingTime)
 		}
 		state.Signed, state.Cleared = true, true
