@@ -74,6 +74,7 @@ type Lease struct {
 	stopped chan struct{}
 	clock   atomic.Pointer[readings]
 	seals   chan paddock.Token
+	expires atomic.Pointer[time.Time]
 	slots   slots
 
 	// held is set from a rejoin until Announce. The first renewal to end after that closes announced.
@@ -111,6 +112,7 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	}
 	l.roundTrip.note(asked)
 	l.noteTime(reply.Time)
+	l.expires.Store(new(asked.Add(reply.Lease)))
 	l.space.saidLow = wait.NewBell()
 	l.noteSpace(reply.Room, reply.Cramped)
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
@@ -210,6 +212,14 @@ func (l *Lease) Epoch() paddock.Epoch { return l.granted.Epoch }
 // Length returns how long the lease lasts without a renewal, as of the join.
 func (l *Lease) Length() time.Duration { return l.granted.Lease }
 
+// Left returns how long the lease lasts at least, if it is not renewed and nobody orders a fence.
+func (l *Lease) Left() time.Duration {
+	if l.ctx.Err() != nil {
+		return 0
+	}
+	return time.Until(*l.expires.Load())
+}
+
 // Partitions returns how many partitions the filesystem has.
 func (l *Lease) Partitions() int { return l.granted.Partitions }
 
@@ -302,7 +312,9 @@ func (l *Lease) renewAndTell(request api.RenewRequest) (*api.RenewReply, error) 
 	asked := time.Now()
 	reply, err := l.renew(request)
 	l.roundTrip.note(asked)
-	err = l.Notice(err)
+	if err = l.Notice(err); err == nil {
+		l.expires.Store(new(asked.Add(min(request.Lease, cmp.Or(reply.Lease, request.Lease)))))
+	}
 	if !request.Held && !l.IsAnnounced() {
 		close(l.announced)
 	}

@@ -33,7 +33,7 @@ func (k kernel) NotePages(inode paddock.Inode, has bool) {
 		return
 	}
 	if len(g.files) == 0 {
-		k.device.Guard.SparePages(time.Now().Add(guardGrace))
+		k.showLife()
 		g.added.Ring()
 	}
 	g.files[inode] = struct{}{}
@@ -45,11 +45,17 @@ func (fs *filesystem) keepPages(inode paddock.Inode) {
 	fs.device.Guard.KeepPages(uint64(inode), time.Now().Add(max(fs.client.DelegationLasts(inode), 0)/2))
 }
 
+// showLife lets the guard kill the mount only once the fence is about to take its stores anyway.
+func (fs *filesystem) showLife() {
+	now := time.Now()
+	fs.device.Guard.Spare(now.Add(guardGrace), now.Add(fs.client.LeaseLeft()-guardGrace))
+}
+
 // renewPages runs until ctx ends. It sleeps while no file has pages.
 func (fs *filesystem) renewPages(ctx context.Context) {
 	g := &fs.guarded
 	for renewed := time.Now(); wait.For(ctx, guardGrace/4); {
-		fs.device.Guard.SparePages(time.Now().Add(guardGrace))
+		fs.showLife()
 		g.mu.Lock()
 		if time.Since(renewed) > renewPause {
 			for inode := range g.files {

@@ -15,7 +15,7 @@ const (
 	parts     = 16
 	// maxNotices bounds those that are under way, since each takes a thread.
 	maxNotices = 8192
-	// If parts are still without a notice after patience, and many notices sleep, the mount is killed. That frees every page.
+	// If parts are still without a notice after patience, and many notices sleep, the mount is killed at the end of its lease. That frees every page.
 	patience = 2 * time.Second
 )
 
@@ -125,13 +125,13 @@ func (s *sweep) drop(pages span) {
 // admit waits for a place among the notices, and reports false if none is needed any more.
 func (s *sweep) admit() bool {
 	for s.isOverdue() {
-		if time.Since(s.began) > patience && len(s.notices) > cap(s.notices)/8 && now() > s.table.spared.Load() {
+		if time.Since(s.began) > patience && len(s.notices) > cap(s.notices)/8 && now() > s.table.mortal.Load() {
 			s.kill()
 		}
 		select {
 		case s.notices <- struct{}{}:
 			return true
-		case <-time.After(patience / 8):
+		case <-time.After(4 * lookPause):
 		}
 	}
 	return false

@@ -87,7 +87,7 @@ func TestOnlyWhatIsDueIsTakenAndOnlyAnEarlierTimeWakesTheGuard(t *testing.T) {
 	table.KeepACLs(dir, at(7))
 	table.Remove(dir)
 	expect(8, 1, 1, 2)
-	table.SparePages(at(10))
+	table.Spare(at(10), at(0))
 	expect(9, 1, 1, 2)
 	expect(10, 1, 0, 2)
 

@@ -20,10 +20,10 @@ const fewRows = 256
 type shared struct {
 	// wakes is when the guard will look next, or 0 if it has been asked to look at once.
 	wakes atomic.Int64
-	// spared is the time before which no page is due.
-	spared atomic.Int64
-	used   atomic.Int64
-	rows   [maxRows]row
+	// No page is due before spared, and the mount is not killed before mortal.
+	spared, mortal atomic.Int64
+	used           atomic.Int64
+	rows           [maxRows]row
 }
 
 type row struct {
@@ -87,8 +87,11 @@ func (t *Table) KeepPages(node uint64, until time.Time) { t.keep(node, dueAt(unt
 // KeepACLs is the same for a directory's ACLs, or its lack of them.
 func (t *Table) KeepACLs(node uint64, until time.Time) { t.keep(node, dueAt(until)&^1) }
 
-// SparePages says that the mount runs, so that no pages are taken before that time.
-func (t *Table) SparePages(until time.Time) { t.shared.spared.Store(dueAt(until)) }
+// Spare says that the mount runs. No pages are taken before the first time, and it is killed before neither.
+func (t *Table) Spare(pages, process time.Time) {
+	t.shared.mortal.Store(max(dueAt(pages), dueAt(process)))
+	t.shared.spared.Store(dueAt(pages))
+}
 
 // when returns the time at which a row with that value is to be taken.
 func (s *shared) when(due int64) int64 {
