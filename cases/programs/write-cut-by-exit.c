@@ -16,6 +16,7 @@
 
 // The first part ends after PRESENT buffers: a direct one has no room for more, and one through the pages has reached the end of a page.
 enum { PRESENT = 256, BUFFERS = PRESENT + 1, EACH = 8, START = 4096 - PRESENT * EACH, WHOLE = START + BUFFERS * EACH };
+enum { EARLIER = 7 }; // bytes that a finished call writes first
 enum { FINISHES, EXITS, EXECUTES, ENDINGS };
 static const char *routes[] = {"io_uring", "io_submit", "a 32-bit call"}, *endings[] = {"finished", "exited", "called execve"};
 
@@ -54,6 +55,7 @@ static void task(const char *path, int mode) {
 	must(fd >= 0 && (faults = syscall(SYS_userfaultfd, O_CLOEXEC)) >= 0 && ioctl(faults, UFFDIO_API, &(struct uffdio_api){.api = UFFD_API}) == 0);
 	if (ending != FINISHES)
 		must(ioctl(faults, UFFDIO_REGISTER, &(struct uffdio_register){.range = {(long)last, 4096}, .mode = UFFDIO_REGISTER_MODE_MISSING}) == 0);
+	must(write(fd, "earlier", EARLIER) == EARLIER);
 	must(pthread_create(&ender, 0, end_at_fault, 0) == 0);
 	must(write_record(fd, present, last) == BUFFERS * EACH);
 	_exit(0);
@@ -72,7 +74,7 @@ int main(int, char **argv) {
 				if (fork() == 0)
 					task(here, mode);
 				must(wait(0) > 0 && stat(there, &status) == 0);
-				if (status.st_size != (ending == FINISHES ? WHOLE : 0) && !wrong++)
+				if (status.st_size != (ending == FINISHES ? WHOLE : EARLIER) && !wrong++)
 					snprintf(first, sizeof first, "another node sees %ld of %d bytes that were written by %s, in a task that %s", status.st_size, WHOLE, routes[route], endings[ending]);
 			}
 	if (wrong)

@@ -37,8 +37,12 @@ type partID struct {
 
 // mayBeginRecord reports whether more may follow a part. The kernel sends no more once its caller is killed, so such a call is fetched whole too.
 func mayBeginRecord(call proc.Call, part *client.Part) bool {
-	ends := 2 * call.Buffers() // each may lie in a page of its own
-	return ends > 0 && len(part.Data)/4096+ends >= maxPartPages || call.Number == unix.SYS_IO_SUBMIT && (part.Append || len(part.Data) == maxPartBytes)
+	return mayFillPart(len(part.Data), call.Buffers()) || call.Number == unix.SYS_IO_SUBMIT && (part.Append || len(part.Data) == maxPartBytes)
+}
+
+// mayFillPart reports whether that many bytes, from that many buffers, can be maxPartPages runs of memory. Each end of a buffer may lie in a page of its own.
+func mayFillPart(length, buffers int) bool {
+	return buffers > 0 && length/4096+2*buffers >= maxPartPages
 }
 
 func (s *syncedCall) isUnderWay() bool {

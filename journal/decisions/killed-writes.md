@@ -34,22 +34,23 @@ That left a process that ends by its own `exit` or `execve` while its ring or an
 We first called that the kernel's doing. [A second reader](../fault-tests.md#the-fourth-reading) pointed out that this rules out only a cure by requests.
 `write-cut-by-an-exit-is-absent` then forced it with `userfaultfd`: 12 of 12 such writes were left in part.
 
-So we turned the rule round (`write_unseen.go`). A call whose thread is dying is dropped unless something proves that it was not cut short.
+We first turned the rule round: a call whose thread was dying was dropped unless something proved it whole. For io_uring the proof was that the process had taken every result from its ring.
+**That lost finished writes.** A pending timeout looks like an unfinished request, so an event loop that wrote its standard output and exited left an empty file (`finished-ring-writes-outlast-a-pending-timeout`).
+We had known of that case and called it a false error, but nobody was left to get the error.
 
-| Proof | For |
-|---|---|
-| Its length is in its caller's registers or memory, and that many bytes came | `io_submit` and 32-bit calls |
-| Its process had taken every result from its ring. The mount holds a copy of the ring's descriptor, so it can ask after the process has gone. | io_uring |
-| No part can follow its last | Writes through the pages that end within a page, splices and core dumps |
+So a drop at a plain exit now needs a sign that the call was unfinished (`write_unseen.go`). While a part is in hand, the mount reads the requests in the caller's registers, its `iocb`s, or its ring's entries.
+One that ends with the part keeps the call. One that goes further drops it, if the kernel could have ended the part there, and the calls before it are published first.
 
 Now none of the 12 shows, and the 6 writes that finished before an exit without `close` are kept. Two more gaps turned up on the way, by reading.
 A kill can shorten a direct part of any call, even a plain `write`, and the mount may read that part before the kernel withdraws it. It is now refused.
 And a thread that calls `execve` takes over the first thread's number, so that thread's death does not show. Its short calls are dropped without that sign.
 
-We did not build a look at the ring's entries, which may have been overwritten, nor a look at the worker just after each reply, which would race with the program's exit.
+We did not build a look at the worker just after each reply, which would race with the program's exit.
 
-It costs a false error to a process that ends without `close` while its ring has a timeout or another request outstanding. Each part from a ring costs a listing of the process's descriptors, and a `writev` one look at its signals.
-A ring whose descriptor has been closed is not found. That gives an error, unless the same process has a second ring that is busy at that moment and reaped at its end. We did not try that.
+**What is left** is a write whose request cannot be found, as when its ring's entry has been used again. To drop it would lose finished writes, and to refuse it would fail any busy ring. It is kept, as before, and `docs/races.md` lists that.
+A cure would be to read `/dev/fuse` by `splice`, since the pipe then shows how many runs of memory a part has. Every request would pay for it.
+
+Each part from a ring costs a listing of the process's descriptors and a copy of the ring's entries. An unseen call of several parts waits for a publication, and a `writev` costs one look at its signals.
 
 ## Pages that no request announced
 
