@@ -136,6 +136,40 @@ func TestADeadWritersDirectoryHoldsUpNoReaderAndNoOtherDirectory(t *testing.T) {
 	})
 }
 
+// renameUnanswered has mount1 rename f to g in a directory that it holds, and returns once that has been committed. No reply reaches it before resume.
+func (b bench) renameUnanswered(dir paddock.Inode) (resume func(), renamed chan error) {
+	b.expectTrue(dir, "f", "g")
+	resume, renamed = b.Net.Delay("meta1", "mount1", time.Second), make(chan error, 1)
+	go func() {
+		renamed <- b.client.Rename(b.Context(), root, api.RenameRequest{FromDir: dir, FromName: "f", ToDir: dir, ToName: "g"})
+	}()
+	time.Sleep(100 * time.Millisecond)
+	_, err := b.Mounts[1].Stat("shot/g")
+	b.Must(err)
+	return resume, renamed
+}
+
+func TestAHeldDirectoryShowsNothingOlderThanAnotherMountHasSeen(t *testing.T) {
+	run(t, func(b bench) {
+		dir := b.heldDir("shot")
+		resume, renamed := b.renameUnanswered(dir)
+		resume()
+		b.expectTrue(dir, "f", "g")
+		b.Must(<-renamed)
+	})
+}
+
+func TestAHeldDirectoryIsGivenUpAfterALostReply(t *testing.T) {
+	run(t, func(b bench) {
+		dir := b.heldDir("shot")
+		resume, renamed := b.renameUnanswered(dir)
+		resume()
+		b.Net.Reset("meta1", "mount1")
+		b.Must(<-renamed)
+		b.expectTrue(dir, "f", "g")
+	})
+}
+
 // Each round makes some changes at once, while replies are reordered and now and then lost.
 func TestAHeldDirectoryFollowsItsOwnMountsChanges(t *testing.T) {
 	run(t, func(b bench) {

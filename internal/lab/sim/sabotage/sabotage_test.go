@@ -81,10 +81,10 @@ func TestSimulationMissesEachSafeguard(t *testing.T) {
 	for _, safeguard := range safeguards {
 		t.Run(safeguard.name, func(t *testing.T) {
 			t.Parallel()
-			sim := buildWith(t, safeguard.patch)
+			sim := buildWith(t, "lab/sim", safeguard.patch)
 			expectFailure(t, "--- FAIL: "+safeguard.scenario, sim, "-test.run=^"+safeguard.scenario+"$")
 			if safeguard.unmasked != "" {
-				sim = buildWith(t, patch{safeguard.patch.file, safeguard.patch.old, safeguard.unmasked})
+				sim = buildWith(t, "lab/sim", patch{safeguard.patch.file, safeguard.patch.old, safeguard.unmasked})
 			}
 			expectFailure(t, safeguard.complaint, sim, "-test.run=Seeded", "-sim.count=2000", "-sim.jobs=4",
 				"-sim.seek="+safeguard.complaint, "-sim.failures=1", "-sim.out="+t.TempDir())
@@ -92,7 +92,8 @@ func TestSimulationMissesEachSafeguard(t *testing.T) {
 	}
 }
 
-func buildWith(t *testing.T, p patch) (binary string) {
+// buildWith builds the tests of a package beneath internal/.
+func buildWith(t *testing.T, pkg string, p patch) (binary string) {
 	original, err := filepath.Abs(filepath.Join("../../..", p.file))
 	if err != nil {
 		t.Fatal(err)
@@ -109,7 +110,7 @@ func buildWith(t *testing.T, p patch) (binary string) {
 		os.WriteFile(overlay, replacements, 0o644)); err != nil {
 		t.Fatal(err)
 	}
-	if output, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, "..").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, filepath.Join("../../..", pkg)).CombinedOutput(); err != nil {
 		t.Fatalf("the patched code does not build: %v\n%s", err, output)
 	}
 	return binary
