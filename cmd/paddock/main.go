@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newReleaseCommand(),
 		newFsckCommand(),
 		newScrubCommand(),
+		newSnapshotCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 	)

@@ -64,7 +64,7 @@ Do not use one whose files you need.`,
 	flags.DurationVar(&config.Duration, "duration", time.Minute, "for about how long to inject faults")
 	flags.IntVar(&config.Rate, "rate", 200, "files a second for the main job that runs beside the recorded load")
 	flags.Var(&fenced, "on-fence", "whether a fenced mount rejoins at once, or waits for the torture to run \"paddock release\"")
-	flags.BoolVar(&config.Features, "features", false, "let the seed turn on some of the trash, \"paddock rm\", ACLs and a backup, which is restored at the end")
+	flags.BoolVar(&config.Features, "features", false, "let the seed turn on some of the trash, \"paddock rm\", ACLs, quotas, snapshots and a backup, which is restored at the end")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only from these `KINDS`: "+strings.Join(torture.Kinds(), ", "))
 	return command
 }

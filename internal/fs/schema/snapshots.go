@@ -13,7 +13,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:limit arrays:65536
+//msgp:limit arrays:8388608
 //msgp:vartuple SnapshotHead Snapshot OldValue SnapshotSchedule
 //msgp:ignore Version
 

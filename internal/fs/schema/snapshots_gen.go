@@ -8,7 +8,7 @@ import (
 
 // Size limits for msgp deserialization
 const (
-	z87e4482flimitArrays = 65536
+	z87e4482flimitArrays = 8388608
 )
 
 // MarshalMsg implements msgp.Marshaler

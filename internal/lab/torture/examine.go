@@ -209,8 +209,13 @@ func (t *torture) checkReclaimed(ctx context.Context) error {
 		t.blameLoad(ctx, fmt.Errorf("deleting every file: %w", err))
 		return nil
 	}
-	if !empty {
-		t.omit("the check that the disks empty needs a filesystem with no other files")
+	hasNoSnapshot, err := t.deleteSnapshots(ctx)
+	if err != nil {
+		t.blameLoad(ctx, err)
+		return nil
+	}
+	if !empty || !hasNoSnapshot {
+		t.omit("the check that the disks empty needs a filesystem with no other files or snapshots")
 		return nil
 	}
 	err = await(ctx, func() (err error) {

@@ -44,6 +44,8 @@ type Order struct {
 	Leftovers string
 	Seed      uint64
 	Round     int
+	// HasTimeline says that snapshots are taken.
+	HasTimeline bool
 }
 
 // A Notice tells the load's process of a fault.
@@ -56,11 +58,12 @@ type Notice struct {
 
 // A Player is the load's process, as net/rpc sees it.
 type Player struct {
-	epochs func(context.Context) (*api.EpochsReply, error)
-	order  Order
-	load   *history.Load
-	record *history.Record
-	// stopWatching ends the polling of epochs, and waits for it.
+	epochs   func(context.Context) (*api.EpochsReply, error)
+	order    Order
+	load     *history.Load
+	record   *history.Record
+	timeline history.Timeline
+	// stopWatching ends the polling of epochs and the timeline, and waits for them.
 	stopWatching func()
 
 	mu    sync.Mutex
@@ -109,6 +112,9 @@ func (p *Player) Start(order Order, _ *struct{}) (err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
 	watching.Go(func() { p.watchEpochs(ctx) })
+	if p.timeline.Dir = round("", order.Round); order.HasTimeline {
+		watching.Go(func() { p.keepTimeline(ctx) })
+	}
 	p.stopWatching = func() { cancel(); watching.Wait() }
 	go func() {
 		for turn := 0; wait.For(ctx, time.Second); turn++ {
@@ -210,7 +216,8 @@ func (t *torture) spawnLoad() (*loadProcess, error) {
 }
 
 func (t *torture) order() Order {
-	return Order{Cluster: t.Cluster, Dir: t.dir, Evidence: t.evidence, Leftovers: fmt.Sprintf("render-%d-*", t.renderSeed())}
+	return Order{Cluster: t.Cluster, Dir: t.dir, Evidence: t.evidence, HasTimeline: t.uses(featureSnapshots),
+		Leftovers: fmt.Sprintf("render-%d-*", t.renderSeed())}
 }
 
 func (l *loadProcess) call(ctx context.Context, method string, request, reply any) error {

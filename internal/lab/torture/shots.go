@@ -46,6 +46,9 @@ func (t *torture) chooseFeatures() {
 	if t.hasQuotas() {
 		t.report.Features = append(t.report.Features, featureQuotas)
 	}
+	if t.hasSnapshots() {
+		t.report.Features = append(t.report.Features, featureSnapshots)
+	}
 	t.say("features: %v", t.report.Features)
 }
 

@@ -42,7 +42,7 @@ type Config struct {
 	Faults []string
 	// Hold keeps a fenced mount held until the torture releases it. Otherwise it resumes by itself.
 	Hold bool
-	// Features has the seed turn on some of the trash, "paddock rm", ACLs, quotas and a backup.
+	// Features has the seed turn on some of the trash, "paddock rm", ACLs, quotas, snapshots and a backup.
 	Features bool
 	Progress io.Writer
 }
@@ -222,10 +222,12 @@ func (t *torture) round(ctx context.Context, seed uint64, length time.Duration) 
 	var bystanders sync.WaitGroup
 	bystanders.Go(func() { t.renderBeside(ctx, length) })
 	stopShots := t.keepWorkingOnShots(ctx, rand.New(rand.NewPCG(seed, 1)))
+	judgeSnapshots := t.keepTakingSnapshots(ctx, load, rand.New(rand.NewPCG(seed, 2)))
 	t.weather(ctx, load, rand.New(rand.NewPCG(seed, 0)), length)
 	stopShots()
 	bystanders.Wait()
 	t.judge(ctx, load)
+	judgeSnapshots()
 	t.checkStores(ctx)
 	return nil
 }
