@@ -96,6 +96,13 @@ groups:
         annotations:
           summary: 'The credential of {{ $labels.instance }} ends in {{ $value | humanizeDuration }}.'
           action: 'Run "paddock credential renew", and copy the file to that host.'
+      - alert: PaddockSnapshotsAreNotTaken
+        expr: max(paddock_snapshot_overdue) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The schedule of snapshots is paused or failing.'
+          action: 'Run "paddock snapshot list". After a restore, set the schedule again. Otherwise the log of the leader of partition 0 says why.'
       - alert: PaddockQuotaIsNearlyFull
         expr: max by (path, limit) (paddock_quota_used_ratio) >= 0.9
         for: 1m
