@@ -40,7 +40,7 @@ emulator:
 	@.ci/needs qemu-system-x86_64:qemu-system-x86 busybox:busybox-static cpio:cpio depmod:kmod mkfs.ext4:e2fsprogs xz:xz-utils
 
 tools:
-	@.ci/needs cc:build-essential fio:fio git:git rsync:rsync setfacl:acl sqlite3:sqlite3 promtool:prometheus spin:spin \
+	@.ci/needs cc:build-essential fio:fio git:git rsync:rsync setfacl:acl getfattr:attr sqlite3:sqlite3 promtool:prometheus spin:spin \
 		ip:iproute2 nft:nftables python3:python3 strace:strace
 
 fuse:

@@ -27,7 +27,7 @@ const (
 	scatter, gather = 0x9e3779b97f4a7c15, 0xf1de83e19937733d // their product is 1
 )
 
-func isOurs(id uint64) bool { return id>>62 == nodeTag>>62 }
+func isOurs(id uint64) bool { return id>>61 == nodeTag>>61 }
 
 func saltOf(n schema.SnapshotNumber) uint64 {
 	return xxhash.Sum64(binary.BigEndian.AppendUint64(nil, uint64(n)))
