@@ -45,10 +45,10 @@ func (fs *filesystem) keepPages(inode paddock.Inode) {
 	fs.device.Guard.KeepPages(uint64(inode), time.Now().Add(max(fs.client.DelegationLasts(inode), 0)/2))
 }
 
-// showLife lets the guard kill the mount only once the fence is about to take its stores anyway.
+// showLife lets the guard kill the mount only once its lease has run out, when the fence takes its stores anyway.
 func (fs *filesystem) showLife() {
 	now := time.Now()
-	fs.device.Guard.Spare(now.Add(guardGrace), now.Add(fs.client.LeaseLeft()-guardGrace))
+	fs.device.Guard.Spare(now.Add(guardGrace), now.Add(fs.client.LeaseLeft()))
 }
 
 // renewPages runs until ctx ends. It sleeps while no file has pages.

@@ -18,7 +18,7 @@ Two wrong answers had one cause. The kernel keeps pages and ACLs with no timeout
 
 A busy machine started 4,000 such threads a second. Our first guard began when the delegation lapsed, and killed the mount only once 8,192 notices had slept for half a second. With 12,000 dirty pages that came up to a second too late.
 Our second began when half of the delegation's time was left, and killed after 2 s. That lost the stores of a mount that woke within its lease (`short-pause-spares-a-mount-with-many-stores`).
-So the kill now waits until 0.4 s before the lease can end. After a kill every request fails, so the first notice runs to the end.
+So the kill now waits until the lease has run out. After a kill every request fails, so the first notice runs to the end.
 
 Our first mount had a timer for each file, at 100 ms once its delegation had lapsed. With 8,000 maps in an outage that is 80,000 a second. One word now says that the mount runs, and the files' times are renewed together.
 
