@@ -1,8 +1,9 @@
 package arena
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -10,27 +11,48 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/net/route"
 )
 
-// claimedBeyond reports whether a piece that was published, and is not yet discarded, reaches past end.
+// claimedBeyond returns those of the ends past which a piece reaches that was published, and is not yet discarded.
 //
 // A publication is not checked with the block servers, so a hostile mount can publish what it never
 // wrote. If the next epoch wrote there, it could not publish, or would lose its bytes when that piece died.
-func (t *term) claimedBeyond(ctx context.Context, id paddock.ArenaID, end uint64) (bool, error) {
-	from := end - min(end, schema.MaxPieceBytes)
-	claimed := make([]bool, t.Store.Partitions())
-	err := errors.Join(inParallel(claimed, func(i int, _ bool) error {
+func (t *term) claimedBeyond(ctx context.Context, ends ...End) ([]End, error) {
+	if len(ends) == 0 {
+		return nil, nil
+	}
+	passed := make([][]End, t.Store.Partitions())
+	errs := inParallel(passed, func(i int, _ []End) error {
 		p := paddock.Partition(i)
-		owners := kv.Range{From: schema.OwnerKey(p, id, from), To: schema.OwnerKey(p, id, block.ArenaBytes)}
-		deaths := kv.Range{From: schema.DeadKey(p, id, from), To: schema.DeadKey(p, id, block.ArenaBytes)}
-		return t.Store.View(ctx, p, func(tx kv.Tx) error {
-			var owner schema.Owner
-			var dead schema.Dead
-			claimed[p] = anyReaches(tx, owners, end, &owner, &owner.Length) || anyReaches(tx, deaths, end, &dead, &dead.Length)
-			return nil
-		})
-	})...)
-	return slices.Contains(claimed, true), err
+		claims, err := route.Call(ctx, t.Store.Router(), p, findClaims, &ClaimsRequest{p, ends})
+		if err != nil {
+			return fmt.Errorf("partition %d: %w", p, err)
+		}
+		passed[p] = claims.Passed
+		return nil
+	})
+	return slices.Concat(passed...), cmp.Or(errs...)
+}
+
+func (m *Manager) findClaims(ctx context.Context, request *ClaimsRequest) (*Claims, error) {
+	p, claims := request.Partition, &Claims{}
+	if !m.Store.Leads(p) {
+		return nil, paddock.ErrNotLeader
+	}
+	return claims, m.Store.View(ctx, p, func(tx kv.Tx) error {
+		claims.Passed = slices.DeleteFunc(slices.Clone(request.Ends), func(end End) bool { return !isPassed(tx, p, end) })
+		return nil
+	})
+}
+
+func isPassed(tx kv.Tx, p paddock.Partition, end End) bool {
+	from := end.Offset - min(end.Offset, schema.MaxPieceBytes)
+	owners := kv.Range{From: schema.OwnerKey(p, end.Arena, from), To: schema.OwnerKey(p, end.Arena, block.ArenaBytes)}
+	deaths := kv.Range{From: schema.DeadKey(p, end.Arena, from), To: schema.DeadKey(p, end.Arena, block.ArenaBytes)}
+	var owner schema.Owner
+	var dead schema.Dead
+	return anyReaches(tx, owners, end.Offset, &owner, &owner.Length) || anyReaches(tx, deaths, end.Offset, &dead, &dead.Length)
 }
 
 // anyReaches decodes each row into record, of which length is a field. A damaged row might reach anywhere.

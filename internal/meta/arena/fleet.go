@@ -189,8 +189,9 @@ func (t *term) probe(ctx context.Context, name string) {
 	if err == nil {
 		err = t.noteRollback(ctx, said)
 	}
+	var check *endCheck
 	if err == nil {
-		err = t.checkLastWrites(ctx, t.member(name), said)
+		check, err = t.checkLastWrites(ctx, t.member(name), said)
 	}
 	if ctx.Err() != nil {
 		return
@@ -211,6 +212,9 @@ func (t *term) probe(ctx context.Context, name string) {
 			err = errCrashLoop
 		}
 		if m.saidAt, m.up = askedAt, err == nil; m.up {
+			if check != nil && said.Boot != m.said.Boot && !check.isJudged {
+				m.uncheckedBoot = said.Boot
+			}
 			m.said, m.upAt = *said, askedAt
 		}
 		m.overdue = looping || !m.up && time.Since(m.upAt) > t.Grace

@@ -23,6 +23,8 @@ const (
 	maxTenures = 2048
 	// openTimeout is short, because Open does not touch the disk and a writer is waiting.
 	openTimeout = 500 * time.Millisecond
+	// refusalPause is how often the log says why writers wait.
+	refusalPause = 10 * time.Second
 )
 
 var errStale = fmt.Errorf("the arena or its servers changed meanwhile: %w", paddock.ErrBusy)
@@ -60,6 +62,9 @@ func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.Ta
 	site, err := t.findSite(request.Avoid, purpose)
 	if errors.Is(err, errSetAside) {
 		err = t.whyNoCredit(ctx)
+	}
+	if errors.Is(err, paddock.ErrBusy) {
+		t.refusals.Do(func() { t.Log.Warn("writes wait, since no arena can be lent", "why", err) })
 	}
 	if err != nil {
 		return nil, err

@@ -21,6 +21,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -97,6 +98,7 @@ func New(config Config) *Manager {
 	handle(m, GetMargin, (*term).margin)
 	handle(m, SetState, (*term).setState)
 	getReach.Handle(m.Server, m.reach)
+	findClaims.Handle(m.Server, m.findClaims)
 	config.Store.WhileLeading(func(ctx context.Context, p paddock.Partition) {
 		if p == paddock.Control {
 			m.lead(ctx)
@@ -133,6 +135,8 @@ type term struct {
 	recalledAt atomic.Pointer[time.Time]
 	// shortSince is when a writer first had to wait for credit, or nil if an arena has been lent since.
 	shortSince atomic.Pointer[time.Time]
+	// refusals limits what is logged about writers that are given no arena.
+	refusals rate.Sometimes
 
 	mu      sync.Mutex
 	running sync.WaitGroup
@@ -144,15 +148,18 @@ type term struct {
 	hostsShared bool
 	// settling has the epochs that a goroutine is seeing to, and whether it must look again.
 	settling map[paddock.Epoch]bool
+	// endChecks are those under way, by the boot of the run that each is about.
+	endChecks map[uint64]*endCheck
 }
 
 func (m *Manager) lead(ctx context.Context) {
 	t := &term{
 		Manager: m, ctx: ctx, orders: make(chan *order), reloading: make(chan struct{}, 1),
-		keeper:  newKeeper(m.Store.Partitions()),
-		healer:  healer{wanted: wait.NewBell(), scanned: make(chan struct{}), mayLookOver: lookOverCopies},
-		random:  rand.New(rand.NewPCG(m.Seed, uint64(time.Now().UnixNano()))),
-		members: map[string]*member{}, settling: map[paddock.Epoch]bool{},
+		refusals: rate.Sometimes{Interval: refusalPause},
+		keeper:   newKeeper(m.Store.Partitions()),
+		healer:   healer{wanted: wait.NewBell(), scanned: make(chan struct{}), mayLookOver: lookOverCopies},
+		random:   rand.New(rand.NewPCG(m.Seed, uint64(time.Now().UnixNano()))),
+		members:  map[string]*member{}, settling: map[paddock.Epoch]bool{}, endChecks: map[uint64]*endCheck{},
 	}
 	for (t.view(ctx, t.readRestored) != nil || t.view(ctx, t.keeper.read) != nil || t.reload(ctx) != nil) && wait.For(ctx, retryPause) {
 	}

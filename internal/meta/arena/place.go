@@ -127,7 +127,10 @@ func (t *term) whyNoSite(purpose block.Purpose) error {
 	if up := len(t.choose(t.Copies, nil, member.available)); up < t.Copies {
 		return fmt.Errorf("%d copies need block servers in as many failure domains, and %d are up: %w", t.Copies, up, paddock.ErrBusy)
 	}
-	if len(t.choose(t.Copies, nil, taking(purpose))) == t.Copies {
+	if fit := t.rank(nil, taking(purpose)); len(firstApart(t.Copies, fit)) == t.Copies {
+		if slices.ContainsFunc(fit, func(m *member) bool { return m.isUnchecked() }) {
+			return fmt.Errorf("the block servers have restarted, and their last writes are being compared with what was published: %w", paddock.ErrBusy)
+		}
 		return fmt.Errorf("every block server that has room is on a new or old disk, which lacks what its last one held: %w", paddock.ErrBusy)
 	}
 	if len(t.choose(t.Copies, nil, returningWith(purpose))) == t.Copies {

@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple Status ServerStatus SetStateRequest Reach Margin
+//msgp:vartuple Status ServerStatus SetStateRequest Reach Margin End ClaimsRequest Claims
 //msgp:replace schema.ServerState with:uint8
 
 // The operator's calls. They go to the leader of the control partition, and are safe to repeat.
@@ -29,6 +29,24 @@ var getReach = wire.Method[wire.Empty, Reach]{ID: 529, Name: "arena.GetReach", R
 
 // A Reach counts the failure domains in which an active block server has just answered a metadata server.
 type Reach struct{ Domains int }
+
+// findClaims goes to the leader of the partition that it names.
+var findClaims = wire.Method[ClaimsRequest, Claims]{ID: 519, Name: "arena.FindClaims", Roles: paddock.RoleServer}
+
+// An End is where the bytes of an arena are thought to end.
+type End struct {
+	Arena  paddock.ArenaID
+	Offset uint64
+}
+
+// A ClaimsRequest asks beyond which of the ends a partition has published something.
+type ClaimsRequest struct {
+	Partition paddock.Partition
+	Ends      []End
+}
+
+// Claims has those ends.
+type Claims struct{ Passed []End }
 
 // A Status describes the block servers and the state of healing.
 type Status struct {

@@ -13,6 +13,276 @@ const (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Claims) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Passed)))
+	for za0001 := range z.Passed {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Passed[za0001].Arena.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Passed", za0001, "Arena")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Passed[za0001].Offset)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Claims) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Passed")
+			return
+		}
+		if zb0002 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Passed) >= int(zb0002) {
+			z.Passed = (z.Passed)[:zb0002]
+		} else {
+			z.Passed = make([]End, zb0002)
+		}
+		for za0001 := range z.Passed {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Passed", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Passed[za0001].Arena.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Passed", za0001, "Arena")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Passed[za0001].Offset, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Passed", za0001, "Offset")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Claims) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Passed {
+		s += 1 + z.Passed[za0001].Arena.Msgsize() + msgp.Uint64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ClaimsRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Partition.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Partition")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ends)))
+	for za0001 := range z.Ends {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Ends[za0001].Arena.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ends", za0001, "Arena")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Ends[za0001].Offset)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClaimsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Partition.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Partition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ends")
+			return
+		}
+		if zb0002 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ends) >= int(zb0002) {
+			z.Ends = (z.Ends)[:zb0002]
+		} else {
+			z.Ends = make([]End, zb0002)
+		}
+		for za0001 := range z.Ends {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ends", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Ends[za0001].Arena.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ends", za0001, "Arena")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Ends[za0001].Offset, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Ends", za0001, "Offset")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ClaimsRequest) Msgsize() (s int) {
+	s = 1 + z.Partition.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Ends {
+		s += 1 + z.Ends[za0001].Arena.Msgsize() + msgp.Uint64Size
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *End) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Arena.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Arena")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Offset)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *End) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Arena.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Arena")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *End) Msgsize() (s int) {
+	s = 1 + z.Arena.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Margin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3

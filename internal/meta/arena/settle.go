@@ -179,7 +179,7 @@ func (t *term) endTenure(lent tenure) error {
 		}
 	}
 	next := schema.AlignToPage(closed.Length)
-	claimed, err := t.claimedBeyond(t.ctx, lent.Arena, next)
+	claimed, err := t.claimedBeyond(t.ctx, End{lent.Arena, next})
 	if err != nil {
 		return err
 	}
@@ -195,7 +195,7 @@ func (t *term) endTenure(lent tenure) error {
 			return errStale
 		}
 		record.Owner = 0
-		if handedOn = closed.Uninterrupted && !claimed && !isMoving(record) && next+minSpareBytes <= block.ArenaBytes; handedOn {
+		if handedOn = closed.Uninterrupted && len(claimed) == 0 && !isMoving(record) && next+minSpareBytes <= block.ArenaBytes; handedOn {
 			record.Sealed = next
 			tx.Put(schema.SpareKey(lent.Arena), kv.CounterValue(1))
 			tx.Add(schema.SweepKey(lent.Arena), 1)
