@@ -197,3 +197,24 @@ func TestALogGivesBackItsRoomOnADiskThatIsFilling(t *testing.T) {
 		c.awaitHealth()
 	})
 }
+
+func TestALogIsKeptOnlyWhileSomeMemberLacksIt(t *testing.T) {
+	t.Parallel()
+	const written = 6 << 20
+	for _, isOneDown := range []bool{false, true} {
+		simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+			c.config.MemoryBytes = 16 << 20 // of which half is for the log
+			c.boot()
+			leader := c.leader(0)
+			if isOneDown {
+				c.stop(c.except(leader)[0])
+			}
+			fill(c, 0, written)
+			time.Sleep(time.Second)
+			c.stop(leader)
+			if bytes := c.logBytes(leader); bytes >= written != isOneDown {
+				t.Errorf("the leader keeps %d bytes of %d; that a follower is down is %v", bytes, written, isOneDown)
+			}
+		})
+	}
+}

@@ -79,11 +79,11 @@ func (s *saves) describe(backup uint64, part *BackupPart) {
 func (n *node) save(backup uint64, p paddock.Partition, state *markedState) {
 	id, dir := savedPartition{backup, p}, disk.Backup{Config: n.Disk, ID: backup}
 	if !n.saves.begin(id) {
-		state.rows.Close()
+		state.rows.close()
 		return
 	}
 	n.workers.Go(func() {
-		defer state.rows.Close()
+		defer state.rows.close()
 		var err error
 		if !dir.Has(partitionFile(p)) {
 			err = dir.Write(partitionFile(p), n.recordsOf(state))
@@ -100,12 +100,15 @@ func (n *node) recordsOf(state *markedState) (next func() ([]byte, error)) {
 			return nil, fmt.Errorf("its disk is nearly full: %w", syscall.ENOSPC)
 		}
 		if record == nil {
-			state.rows.First()
 			record = disk.Encode(&state.at)
-		} else {
-			record = record[:0].Fill(state.rows, n.ChunkBytes)
+			return record, n.ctx.Err()
 		}
-		return record, cmp.Or(state.rows.Error(), n.ctx.Err())
+		record = record[:0]
+		_, err := state.rows.read(func(key, value []byte) bool {
+			record = record.Append(string(key), value)
+			return len(record) < n.ChunkBytes
+		})
+		return record, cmp.Or(err, n.ctx.Err())
 	}
 }
 

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -117,7 +115,7 @@ func (t *Term) compareContinually() {
 }
 
 // compareAfter waits for the rest and then for this server's other routine comparisons, unless somebody wants a verdict.
-// A hashing keeps the tables of its moment on the disk, so several slow ones at once would take much room.
+// A hashing keeps the rows of its moment on the disk, so several slow ones at once would take room for longer.
 func (t *Term) compareAfter(rest time.Duration) verdict {
 	c, routine := &t.comparison, t.group.node.hashPace.routineComparison
 	select {
@@ -164,7 +162,7 @@ func (g *group) noticeMarker(ctx context.Context, jobs []applyJob) error {
 	return nil
 }
 
-func (g *group) compare(ctx context.Context, state *pebble.Iterator, own *hashing) verdict {
+func (g *group) compare(ctx context.Context, state *markedRows, own *hashing) verdict {
 	hashing, err := own.run(ctx, g.node.hashPace, state, raftlog.ProgressKey(g.partition))
 	if err != nil {
 		return verdict{errUncompared, hashing}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -64,30 +63,33 @@ func newHashing(replica uint64, at raftlog.Position) *hashing {
 	return h
 }
 
-// run closes the iterator, and returns the time that it spent at work. It leaves out the one key that is each replica's own.
-func (h *hashing) run(ctx context.Context, pace *hashPace, state *pebble.Iterator, own []byte) (worked time.Duration, _ error) {
+// run closes the rows, and returns the time that it spent at work. It leaves out the one key that is each replica's own.
+func (h *hashing) run(ctx context.Context, pace *hashPace, state *markedRows, own []byte) (worked time.Duration, _ error) {
 	hash, next := xxhash.New(), *h.digest.Load()
 	var lengths []byte
-	hashSlice := func() bool {
-		for rows := 0; rows < rowsPerSlice && state.Valid(); rows++ {
-			if key, value := state.Key(), state.Value(); !bytes.Equal(key, own) {
+	var failure error
+	hashSlice := func() (more bool) {
+		rows := 0
+		more, failure = state.read(func(key, value []byte) bool {
+			if !bytes.Equal(key, own) {
 				lengths = binary.AppendUvarint(binary.AppendUvarint(lengths[:0], uint64(len(key))), uint64(len(value)))
 				hash.Write(lengths)
 				hash.Write(key)
 				hash.Write(value)
 			}
-			state.Next()
-		}
-		return state.Valid()
+			rows++
+			return rows < rowsPerSlice
+		})
+		return more
 	}
-	for more := state.First(); more; {
+	for more := true; more; {
 		var took time.Duration
 		took, more = pace.slice(ctx, h.awaited.Load(), hashSlice)
 		worked += took
 		next.Unfinished++
 		h.digest.Store(new(next))
 	}
-	err := errors.Join(state.Close(), ctx.Err())
+	err := errors.Join(failure, state.close(), ctx.Err())
 	if err == nil {
 		next.Sum, next.Unfinished = hash.Sum64(), 0
 		h.digest.Store(&next)

@@ -83,12 +83,6 @@ func (n *node) isDispensable(p paddock.Partition, committed raftlog.Position) bo
 		return false
 	}
 	others := slices.DeleteFunc(slices.Clone(leader.Members.Voters), func(id uint64) bool { return roster.ServerOf(id) == n.self })
-	lacks := func(id uint64) bool {
-		if !n.isAlive(p, id) || slices.Contains(leader.Lagging, id) {
-			return true
-		}
-		ends := n.peer(roster.ServerOf(id)).report.Ends
-		return int(p) >= len(ends) || ends[p].Index < committed.Index || committed.IsAfter(ends[p])
-	}
+	lacks := func(id uint64) bool { return slices.Contains(leader.Lagging, id) || !n.hasEntry(p, id, committed) }
 	return len(others) >= 2 && !slices.ContainsFunc(others, lacks)
 }

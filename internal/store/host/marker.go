@@ -2,16 +2,18 @@ package host
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 )
 
 // A markedState is a partition as of an entry that has a marker: a write that changes nothing, and that every replica acts on.
 type markedState struct {
-	rows *pebble.Iterator
+	rows *markedRows
 	at   raftlog.Position
 	key  []byte
 	term *Term // nil unless this server wrote the marker
@@ -53,11 +55,52 @@ func (g *group) stateAtMarker(jobs []applyJob, prefix []byte) (*markedState, err
 	if err != nil {
 		return nil, err
 	}
-	// The batch is never committed. Its iterator sees the state as it is now, with those writes laid over it.
-	start, end := raftlog.StateSpan(g.partition)
-	marked.rows, err = writes.Drain(g.node.disk.State.NewIndexedBatch()).NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-	if err != nil {
-		return nil, err
-	}
+	marked.rows = newMarkedRows(g.node.disk.State.NewSnapshot(), g.partition, writes.Writes)
 	return marked, nil
 }
+
+// markedRows are a partition's rows in a snapshot, with some writes laid over them. They are read once, in order.
+//
+// No iterator stays open between two reads. It would keep every table of its moment on the disk, those of all other
+// partitions too, and a paced reading lasts long enough for compactions to write them all again.
+type markedRows struct {
+	snapshot *pebble.Snapshot
+	// from and to bound the rows that are yet to be read, and writes has the last write to each of them, in order.
+	from, to []byte
+	writes   []raftlog.KeyValue
+}
+
+func newMarkedRows(snapshot *pebble.Snapshot, p paddock.Partition, writes []raftlog.KeyValue) *markedRows {
+	slices.Reverse(writes)
+	slices.SortStableFunc(writes, func(a, b raftlog.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
+	rows := &markedRows{snapshot: snapshot, writes: slices.CompactFunc(writes, func(a, b raftlog.KeyValue) bool { return bytes.Equal(a.Key, b.Key) })}
+	rows.from, rows.to = raftlog.StateSpan(p)
+	return rows
+}
+
+// read gives the next rows to take, until that wants no more. It reports whether any may be left.
+func (r *markedRows) read(take func(key, value []byte) (wantsMore bool)) (more bool, _ error) {
+	stored, err := r.snapshot.NewIter(&pebble.IterOptions{LowerBound: r.from, UpperBound: r.to})
+	if err != nil {
+		return false, err
+	}
+	for stored.First(); !more && (stored.Valid() || len(r.writes) > 0); {
+		var row raftlog.KeyValue
+		if len(r.writes) > 0 && (!stored.Valid() || bytes.Compare(r.writes[0].Key, stored.Key()) <= 0) {
+			row, r.writes = r.writes[0], r.writes[1:]
+		} else {
+			row = raftlog.KeyValue{Key: stored.Key(), Value: stored.Value()}
+		}
+		if more = len(row.Value) > 0 && !take(row.Key, row.Value); more {
+			r.from = append(bytes.Clone(row.Key), 0)
+		} else if stored.Valid() && bytes.Equal(row.Key, stored.Key()) {
+			stored.Next()
+		}
+	}
+	if err = stored.Close(); !more {
+		r.from = r.to
+	}
+	return more && err == nil, err
+}
+
+func (r *markedRows) close() error { return r.snapshot.Close() }

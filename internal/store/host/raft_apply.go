@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/paddockfs/paddock/internal/store/disk"
@@ -21,10 +20,6 @@ const (
 	lazyTicks       tick = 4
 	lazyBytes            = 256 << 10
 	leaderLazyBytes      = 32 << 10
-	// The log is cut at checkpoints. A replica keeps the last keptCheckpoints of them,
-	// and a leader up to maxCheckpoints for a follower that is catching up.
-	keptCheckpoints = 4
-	maxCheckpoints  = 64
 	// applyStallTimeout is how long one batch may take before the server gives up its leads. It may include a flush.
 	applyStallTimeout = 10 * second
 )
@@ -36,6 +31,8 @@ type applyJob struct {
 	term      *Term // nil unless the entries are this server's own proposals
 	through   Seq   // the term's last among them
 	responses []*pb.Message
+	// hasCheckpoint says that the log may be cut at one of the entries.
+	hasCheckpoint bool
 
 	truncate raftlog.Position
 }
@@ -54,7 +51,8 @@ func (g *group) queueApply(m *pb.Message) {
 			g.term.commit()
 		}
 		g.unappliedBytes += raftlog.SizeOf(e)
-		if g.sinceCheckpoint += raftlog.SizeOf(e); g.sinceCheckpoint >= g.node.logBytes/keptCheckpoints {
+		if g.sinceCheckpoint += raftlog.SizeOf(e); g.sinceCheckpoint >= g.node.checkpointBytes() {
+			job.hasCheckpoint = true
 			g.checkpoints, g.sinceCheckpoint = append(g.checkpoints, job.progress.Applied), 0
 		}
 	}
@@ -142,6 +140,7 @@ func (g *group) applyAll(jobs []applyJob, gathered *raftlog.WriteSet) error {
 		}
 		all.term, all.through = job.term, job.through // any earlier term is over, and its waiters have been told
 		all.progress, all.responses = job.progress, append(all.responses, job.responses...)
+		all.hasCheckpoint = all.hasCheckpoint || job.hasCheckpoint
 	}
 	if len(all.responses) > 0 {
 		state := g.node.disk.State
@@ -158,61 +157,8 @@ func (g *group) applyAll(jobs []applyJob, gathered *raftlog.WriteSet) error {
 	if all.truncate.Index > 0 {
 		return g.truncate(all.truncate)
 	}
+	if all.hasCheckpoint {
+		return g.noteFlushed()
+	}
 	return nil
-}
-
-// trimLog lets go of the oldest checkpoint's entries if nobody is likely to need them.
-func (g *group) trimLog() {
-	for len(g.checkpoints) > keptCheckpoints {
-		oldest := g.checkpoints[0]
-		if oldest.Index > g.log.Progress.Applied.Index || g.isAwaited(oldest.Index) {
-			return
-		}
-		g.checkpoints, g.log.Start = g.checkpoints[1:], oldest
-		g.applyJobs.add(applyJob{truncate: oldest})
-		g.applyJobs.Ring()
-	}
-}
-
-// isAwaited reports whether the entry is to be kept for a follower. One whose disk hangs goes on reporting, but takes nothing,
-// and the log would grow until this disk was full too. A snapshot is given up last, since the next might fare no better.
-func (g *group) isAwaited(index uint64) (awaited bool) {
-	n := g.node
-	// Every partition may keep as much, and a compaction holds it twice.
-	extraBytes := 2 * int64(len(g.checkpoints)-keptCheckpoints) * int64(n.logBytes/keptCheckpoints*len(n.slots))
-	spareBytes := n.spareBytes.Load()
-	hasRoom := len(g.checkpoints) < maxCheckpoints && extraBytes < spareBytes
-	isWell := func(replica uint64) bool {
-		peer := n.peer(roster.ServerOf(replica))
-		return n.isAlive(g.partition, replica) && (peer == nil || !peer.report.Unwell)
-	}
-	for replica := range g.streams {
-		awaited = awaited || extraBytes < spareBytes || isWell(replica)
-	}
-	if g.leading && hasRoom {
-		g.raw.WithProgress(func(id uint64, _ raft.ProgressType, member tracker.Progress) {
-			awaited = awaited || member.Match < index && isWell(id)
-		})
-	}
-	return awaited
-}
-
-// truncate deletes entries, once the state no longer needs them to recover from a crash.
-func (g *group) truncate(through raftlog.Position) error {
-	d := g.node.disk
-	var durable raftlog.Progress
-	value, err := disk.GetDurable(d.State, raftlog.ProgressKey(g.partition))
-	if value != nil {
-		err = disk.Decode(value, &durable)
-	}
-	if err == nil && durable.Applied.Index < through.Index {
-		err = d.State.Flush()
-	}
-	if err != nil {
-		return err
-	}
-	batch := d.Log.NewBatch()
-	batch.DeleteRange(g.log.Keys.Entry(0), g.log.Keys.Entry(through.Index+1), nil)
-	batch.Set(g.log.Keys.Truncation(), disk.Encode(&through), nil)
-	return d.Log.Commit(batch, pebble.NoSync)
 }

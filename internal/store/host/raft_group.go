@@ -44,6 +44,8 @@ type group struct {
 	unappliedBytes  int
 	checkpoints     []raftlog.Position
 	sinceCheckpoint int
+	// flushed is the last entry that the applier has found in the state's tables.
+	flushed atomic.Uint64
 	// applierSteps rises as each batch begins and ends. The loop last saw the applier idle, or moving, at applierMovedAt.
 	applierSteps   atomic.Uint64
 	seenSteps      uint64
