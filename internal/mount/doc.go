@@ -43,7 +43,7 @@
 //	name_pins.go        the same, while this mount renames the directory
 //	name_departures.go  the checks of its old name that come too late for that
 //	name_sources.go     which look-up is of a rename's target, where a trail cannot say
-//	perm_acls.go        it is let keep no ACL
+//	perm_acls.go        it keeps no ACL beyond a grant
 //	perm_modes.go       it has taken in a changed mode before it judges a call
 //	name_deferred.go    a look-up before an exclusive create, an unlink or a rename is left to that change
 //	name_creates.go     a create that finds its name taken leaves the checks to it

@@ -29,7 +29,7 @@ func (k kernel) NotePages(inode paddock.Inode, has bool) {
 	defer g.mu.Unlock()
 	if !has {
 		delete(g.files, inode)
-		k.device.Guard.Remove(uint64(inode))
+		k.device.Guard.RemovePages(uint64(inode))
 		return
 	}
 	if len(g.files) == 0 {

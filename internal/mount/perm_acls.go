@@ -16,6 +16,7 @@ import (
 	"github.com/paddockfs/paddock/internal/client/cache"
 	"github.com/paddockfs/paddock/internal/fs/acl"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 )
 
 // recentFiles is more files than are asked about during one check of permissions.
@@ -25,7 +26,7 @@ const recentFiles = 4096
 //
 // The kernel asks for a node's ACL when it checks anyone but the owner. It keeps that until it next asks for the attributes, or has a notice.
 // So a check goes by no older ACL than the attributes, if modes.noteACLs has seen those. But getxattr(2) asks for none if it
-// needs no look-up, as at the top of a bind mount. So the kernel is let keep only that a directory has none, while that is lent and not open.
+// needs no look-up. So the kernel is let keep an ACL, or the lack of one, only under a grant: a recall ends that, or else the guard.
 type acls struct {
 	// root has what the kernel was last given for the root.
 	root atomic.Pointer[api.Attr]
@@ -79,18 +80,33 @@ func (fs *filesystem) getACL(r *request, in *fuse.InHeader, name string) ([]byte
 	}
 	fs.acls.modes.noteACLs(in.NodeId, &attr)
 	list, err := namespace.ACLXattr(&attr, name)
-	kept := attr.IsDir() && !fs.listings.isOpen(r.inode) && err != nil && fs.dirLoans.LendNoACL(in.NodeId, &attr)
+	kept := fs.lendACLs(r, in.NodeId, &attr)
 	if err != nil && name == acl.AccessName && fs.acls.modes.of(in.NodeId).hadACL && r.asker().Stack().ChecksPermission() {
 		list, err, kept = []byte(acl.OfMode(attr.Mode)), nil, false // the check may have begun with the mode that went with the ACL
 	}
 	// A check takes EAGAIN for "go by the mode", and keeps nothing. That spares the notice, which would also end the loan of the file's attributes.
-	if err == syscall.ENODATA && name == acl.AccessName && !attr.IsDir() && fs.onlyChecks(r.asker()) {
+	if err == syscall.ENODATA && name == acl.AccessName && !kept && !attr.IsDir() && fs.onlyChecks(r.asker()) {
 		return nil, syscall.EAGAIN
 	}
 	if !kept {
 		fs.forgetAttributes(r.ctx, in.NodeId)
 	}
 	return list, err
+}
+
+// lendACLs reports whether the kernel may keep those of the attributes. A recall's notice also voids a reply that is on its way.
+func (fs *filesystem) lendACLs(r *request, node uint64, attr *api.Attr) bool {
+	if attr.IsDir() {
+		return !fs.listings.isOpen(r.inode) && fs.dirLoans.LendNoACL(node, attr)
+	}
+	asked := time.Now()
+	cached, _ := fs.client.CachedStat(r.inode)
+	lasts := fs.attrLasts(&cached)
+	if lasts == 0 || dentry.IsTwin(node) || aclsOf(&cached.Attr) != aclsOf(attr) {
+		return false
+	}
+	fs.device.Guard.KeepACLs(node, asked.Add(lasts+cache.Slack/2))
+	return true
 }
 
 // forgetAttributes has the kernel give the request's reply to its caller, and keep nothing of it.

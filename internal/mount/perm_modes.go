@@ -36,7 +36,7 @@ type heldMode struct {
 	last             ownedMode
 	changes, settled uint32
 	hadACL           bool
-	// acls are the only ones that the kernel can be keeping for a directory.
+	// acls are the only ones that the kernel can be keeping.
 	acls    [2]string
 	lookups uint64
 	// settling is closed when the visitor that is at work, if any, has ended.
@@ -64,16 +64,14 @@ func (ms *modes) note(node uint64, attr *api.Attr, lookups uint64) {
 
 func aclsOf(attr *api.Attr) [2]string { return [2]string{attr.ACL, attr.DefaultACL} }
 
-// noteACLs comes before a reply that has a directory's attributes or one of its ACLs.
+// noteACLs comes before a reply that has a node's attributes or one of its ACLs.
 func (ms *modes) noteACLs(node uint64, attr *api.Attr) {
-	if attr.IsDir() {
-		ms.update(node, func(h *heldMode) {
-			if h.acls != aclsOf(attr) {
-				h.acls = aclsOf(attr)
-				ms.dropACLs(node)
-			}
-		})
-	}
+	ms.update(node, func(h *heldMode) {
+		if h.acls != aclsOf(attr) {
+			h.acls = aclsOf(attr)
+			ms.dropACLs(node)
+		}
+	})
 }
 
 // update does nothing if the kernel has forgotten the node.

@@ -98,7 +98,7 @@ func TestOnlyWhatIsDueIsTakenAndOnlyAnEarlierTimeWakesTheGuard(t *testing.T) {
 
 func TestRowsThatHaveBeenTakenAreUsedAgain(t *testing.T) {
 	table, s, _, _ := newPair(t, nil)
-	table.KeepPages(file, at(2))
+	table.KeepACLs(file, at(2))
 	for node := range uint64(10 * fewRows) {
 		table.KeepACLs(100+node, at(0))
 		s.look(dueAt(at(1)))

@@ -75,17 +75,23 @@ type Table struct {
 	ring   func()
 
 	mu    sync.Mutex
-	rowOf map[uint64]*row // by node
+	rowOf map[kept]*row
 	free  []*row
 	// pruneAt is the size of rowOf at which the rows that the guard has finished with are freed.
 	pruneAt int
 }
 
-// KeepPages must come before the kernel gets a file's pages. They go at that time, unless it is called again.
-func (t *Table) KeepPages(node uint64, until time.Time) { t.keep(node, dueAt(until)|1) }
+// A kept is a node's pages, or else its ACLs.
+type kept struct {
+	node  uint64
+	pages bool
+}
 
-// KeepACLs is the same for a directory's ACLs, or its lack of them.
-func (t *Table) KeepACLs(node uint64, until time.Time) { t.keep(node, dueAt(until)&^1) }
+// KeepPages must come before the kernel gets a file's pages. They go at that time, unless it is called again.
+func (t *Table) KeepPages(node uint64, until time.Time) { t.keep(kept{node, true}, dueAt(until)|1) }
+
+// KeepACLs is the same for a node's ACLs, or its lack of them.
+func (t *Table) KeepACLs(node uint64, until time.Time) { t.keep(kept{node, false}, dueAt(until)&^1) }
 
 // Spare says that the mount runs. No pages are taken before the first time, and it is killed before neither.
 func (t *Table) Spare(pages, process time.Time) {
@@ -103,12 +109,12 @@ func (s *shared) when(due int64) int64 {
 
 func dueAt(t time.Time) int64 { return max(origin.monotonic+int64(t.Sub(origin.time)), 2) }
 
-func (t *Table) keep(node uint64, due int64) {
+func (t *Table) keep(k kept, due int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	r := t.rowOf[node]
+	r := t.rowOf[k]
 	if r == nil {
-		r = t.add(node)
+		r = t.add(k)
 	}
 	r.due.Store(due)
 	if t.shared.when(due) < t.shared.wakes.Load() {
@@ -117,11 +123,12 @@ func (t *Table) keep(node uint64, due int64) {
 	}
 }
 
-func (t *Table) add(node uint64) (r *row) {
+func (t *Table) add(k kept) (r *row) {
 	if len(t.rowOf) >= t.pruneAt {
-		for node, r := range t.rowOf {
+		for other, r := range t.rowOf {
 			if r.due.Load() == idle {
-				t.remove(node)
+				t.free = append(t.free, r)
+				delete(t.rowOf, other)
 			}
 		}
 		t.pruneAt = 2*len(t.rowOf) + fewRows
@@ -132,32 +139,33 @@ func (t *Table) add(node uint64) (r *row) {
 		r = &t.shared.rows[t.shared.used.Add(1)-1]
 	}
 	if t.rowOf == nil {
-		t.rowOf = map[uint64]*row{}
+		t.rowOf = map[kept]*row{}
 	}
-	t.rowOf[node] = r
-	r.node.Store(node)
+	t.rowOf[k] = r
+	r.node.Store(k.node)
 	return r
 }
 
-// Keeps reports whether the node is listed, and the guard has yet to take it back.
+// Keeps reports whether the node's ACLs are listed, and the guard has yet to take them back.
 func (t *Table) Keeps(node uint64) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	r := t.rowOf[node]
+	r := t.rowOf[kept{node, false}]
 	return r != nil && r.due.Load() != idle
 }
 
-// Remove is for a node of which the kernel keeps nothing any more.
-func (t *Table) Remove(node uint64) {
+// Remove is for a node whose ACLs the kernel keeps no more.
+func (t *Table) Remove(node uint64) { t.remove(kept{node, false}) }
+
+// RemovePages is the same for its pages.
+func (t *Table) RemovePages(node uint64) { t.remove(kept{node, true}) }
+
+func (t *Table) remove(k kept) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.remove(node)
-}
-
-func (t *Table) remove(node uint64) {
-	if r := t.rowOf[node]; r != nil {
+	if r := t.rowOf[k]; r != nil {
 		r.due.Store(idle)
-		delete(t.rowOf, node)
+		delete(t.rowOf, k)
 		t.free = append(t.free, r)
 	}
 }
