@@ -42,7 +42,9 @@ No check of permissions used it. Such a file now takes about 280 requests.
 
 The kernel has long been let keep that a directory has no ACL, which has the same fault (`bound-directory-shows-a-first-acl`). It is [cured for a mount that runs, and open for one that is stopped](../bugs/permissions/bug-a-bound-directory-missed-a-first-acl.md).
 
-A check of a file that has no ACL is answered with `EAGAIN`, which the kernel takes for "go by the mode" and does not keep. The notice that did that job also voided the file's attributes. It trades one request for one look in `/proc` at each open.
+**[The guard](guard.md) has since made kept ACLs safe, for files too.** By itself that took a file beneath a default ACL from 254 requests to 77, and a warm task of five opens from 35 requests and 20 looks in `/proc` to 29 and none.
+
+A check of a file that is not cached, and has no ACL, is answered with `EAGAIN`, which the kernel takes for "go by the mode" and does not keep. The notice that did that job also voided the file's attributes. It trades one request for one look in `/proc` at each open.
 
 **The top directory's ACL is never kept** by Linux 6.12 or 7.3, which make that inode before they hear that the filesystem has ACLs. That is one request for each absolute path, 16 for a file, and now the largest part.
 A small FUSE program showed that a synchronous `INIT` does not help. Mounting a subdirectory of a hidden top would, but the mount table would then show a bind mount, which `mount -a` and other tools treat differently.
@@ -84,5 +86,4 @@ We first counted a reply as taken only when its caller looked up another name, o
 
 - A directory in which an input is replaced every few seconds is never lent, which is about 200 of a job start's 770 requests.
 - A directory that is being written to costs a request for its attributes, and one for its ACL, at each of about seven checks a file. A stat sends the same request, so only a delegation of the directory can lend those.
-- A file's ACL is asked for at each open. The kernel cannot be let keep it, since `fgetxattr` would show it while the mount is stopped.
 - Leases and loans last 2 s. At 50 files a second a mount renews about six names for each file. Longer ones need a longer window.
