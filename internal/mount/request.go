@@ -35,6 +35,9 @@ func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) 
 		fs.trails.Leave(caller)
 	}
 	ctx := &signalWatch{caller: caller, record: proc.Caller{Thread: caller, Files: fs.threads}, interrupted: interrupted, began: time.Now()}
+	if fusedev.HoldsUpCaller(header) {
+		ctx.record.Files = fs.threads.Waiting()
+	}
 	return request{
 		ctx:    ctx,
 		header: header,

@@ -297,6 +297,16 @@ func (d *Device) giveBack(buffer *large) {
 // MayFollowStep reports whether a request is one that comes after a directory's attributes along a path: for its ACL, or a name in it.
 func MayFollowStep(h *fuse.InHeader) bool { return h.Opcode == opLookup || h.Opcode == opGetXattr }
 
+// HoldsUpCaller reports whether the thread that a request names is sure to wait for the answer, and to hold no lock of its own files in /proc.
+// A read or a write may be asynchronous, and execve(2) flushes and unlocks files while it holds such a lock.
+func HoldsUpCaller(h *fuse.InHeader) bool {
+	switch h.Opcode {
+	case opLookup, opGetAttr, opGetXattr, opOpen, opCreate, opMkdir, opUnlink, opRename, opRename2:
+		return true
+	}
+	return false
+}
+
 func isBulky(opcode uint32) bool {
 	switch opcode {
 	case opRead, opReadDir, opReadDirPlus, opGetXattr, opListXattr, opIoctl:

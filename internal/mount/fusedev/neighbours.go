@@ -1,6 +1,10 @@
 package fusedev
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
 
 // The mounts of one machine tell each other which of them have maps that can be stored to. Each of those locks the
 // byte of /dev/fuse that its device's number names. That needs no directory which all may write, and ends with the process.
@@ -37,7 +41,8 @@ func (d *Device) setByte(at uint64, locked bool) {
 func (d *Device) isLocked(start, length uint64) (is bool) {
 	lock := &unix.Flock_t{Type: unix.F_WRLCK, Start: int64(start), Len: int64(length)}
 	_ = d.raw.Control(func(fd uintptr) {
-		is = unix.FcntlFlock(fd, unix.F_OFD_GETLK, lock) == nil && lock.Type != unix.F_UNLCK
+		_, _, errno := unix.RawSyscall(unix.SYS_FCNTL, fd, unix.F_OFD_GETLK, uintptr(unsafe.Pointer(lock))) // every direct read asks, and it never waits
+		is = errno == 0 && lock.Type != unix.F_UNLCK
 	})
 	return is
 }

@@ -17,6 +17,8 @@ import (
 type Files interface {
 	// Read returns one of the thread's files, such as "status".
 	Read(t Thread, name string) ([]byte, error)
+	// Leader returns the first thread of the thread's process, or 0.
+	Leader(t Thread) Thread
 }
 
 // A Caller is the record of the thread that waits for one request. What it shows cannot change until that request is answered,
@@ -54,7 +56,7 @@ func (c *Caller) AwaitCall(patience time.Duration) (_ Call, known bool) {
 			call, ok := parseCall(text)
 			c.call, c.unread = &call, !ok
 		case tries < yields:
-			unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // we may have taken its processor
+			unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // we may have taken its processor
 		case slept >= patience:
 			return Call{Number: -1}, false
 		default:
@@ -131,8 +133,10 @@ func (c *Caller) HasUser(uid uint32) bool {
 
 // Process returns the first thread of the caller's process, or 0.
 func (c *Caller) Process() Thread {
-	leader, _ := strconv.ParseUint(c.field("Tgid"), 10, 32)
-	return Thread(leader)
+	if c.Thread == 0 {
+		return 0
+	}
+	return c.Files.Leader(c.Thread)
 }
 
 // Program returns the name of the caller's process, as ps(1) shows it.

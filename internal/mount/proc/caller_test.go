@@ -24,6 +24,8 @@ func (f fakeFiles) Read(_ Thread, name string) ([]byte, error) {
 	return []byte(texts[min(f.reads[name], len(texts))-1]), nil
 }
 
+func (fakeFiles) Leader(Thread) Thread { return 5 }
+
 func fakeCaller(texts map[string][]string) (*Caller, map[string]int) {
 	reads := map[string]int{}
 	return &Caller{Thread: 7, Files: fakeFiles{texts, reads}}, reads

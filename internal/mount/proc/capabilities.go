@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/paddockfs/paddock/internal/api"
 )
 
@@ -24,13 +26,23 @@ func (c *Caller) ReachesAllUsers() bool {
 
 var ownUsers = sync.OnceValue(func() []byte { return Thread(os.Getpid()).read("uid_map") })
 
-// UserNamespace returns nil unless the caller is in another than the mount's, as in a rootless container.
+// UserNamespace returns nil unless the caller has capabilities in another than the mount's, as in a rootless container.
 func (c *Caller) UserNamespace() *api.UserNamespace {
+	if c.Thread == 0 || c.Thread.lacksCapabilities() {
+		return nil
+	}
 	users := c.userMap()
 	if len(users) == 0 || bytes.Equal(users, ownUsers()) {
 		return nil
 	}
 	return c.Privileges()
+}
+
+// lacksCapabilities reports whether the thread is seen to have none in effect. That takes no look in /proc.
+func (t Thread) lacksCapabilities() bool {
+	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3, Pid: int32(t)}
+	var sets [2]unix.CapUserData
+	return unix.Capget(&header, &sets[0]) == nil && sets[0].Effective|sets[1].Effective == 0
 }
 
 // Privileges returns the caller's capabilities, and whom they reach, in whichever namespace.

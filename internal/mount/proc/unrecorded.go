@@ -14,6 +14,8 @@ func (plainFiles) Read(t Thread, name string) ([]byte, error) {
 	return os.ReadFile(t.path(name))
 }
 
+func (plainFiles) Leader(t Thread) Thread { return t.Leader() }
+
 // Record returns a new record of a thread whose request is not at hand.
 func (t Thread) Record() *Caller { return &Caller{Thread: t, Files: plainFiles{}} }
 
