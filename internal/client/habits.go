@@ -2,6 +2,7 @@ package client
 
 import (
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -18,6 +19,10 @@ const (
 	// That bounds the waste in a directory of any size, whatever the order of its look-ups.
 	entriesPerLookup = 32
 	lookupsPerShelf  = grant.MaxShelf / entriesPerLookup
+	// A directory's times are asked for after checksPerTry checks of its permissions, which is more than any one change makes.
+	// A grant makes the next change there wait for a recall, so the pause between tries doubles up to maxTryPause.
+	checksPerTry = 8
+	maxTryPause  = 16 * time.Second
 )
 
 // A habit is what this mount has done in a directory since it last wrote there.
@@ -31,6 +36,10 @@ type habit struct {
 	proven bool
 	// These count the look-ups that needed a server.
 	found, missing int
+	// checks counts those since the last try for its times, or the last write. The next try comes no sooner than pause after that.
+	checks int
+	tried  time.Time
+	pause  time.Duration
 }
 
 // shelf says what to fetch after the latest look-up. One missing name means nothing, as every create begins with one.
@@ -72,7 +81,23 @@ func (hs *habits) of(dir paddock.Inode) habit {
 }
 
 func (hs *habits) wrote(dir paddock.Inode) {
-	hs.update(dir, func(h *habit) { *h = habit{written: true, made: h.made} })
+	hs.update(dir, func(h *habit) {
+		*h = habit{written: true, made: h.made, tried: time.Now(), pause: max(h.pause, youngFor)}
+	})
+}
+
+// checked reports whether it is time to ask for the directory's times.
+func (hs *habits) checked(dir paddock.Inode) (due bool) {
+	hs.update(dir, func(h *habit) {
+		since := time.Since(h.tried)
+		if h.checks++; h.checks < checksPerTry || since < h.pause {
+			return
+		}
+		if due, h.checks, h.tried, h.pause = true, 0, time.Now(), min(2*h.pause, maxTryPause); since > 2*maxTryPause || h.pause == 0 {
+			h.pause = youngFor
+		}
+	})
+	return due
 }
 
 func (hs *habits) made(dir paddock.Inode) {

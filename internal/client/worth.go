@@ -91,15 +91,30 @@ func (c *Client) want(dir paddock.Inode, entry kv.Key, attr *api.Attr, evenIfNew
 	}
 }
 
-// considerStat caches an inode that lies still, and has been asked about twice with no look-up: a directory that paths
-// lead through, or a file that is open here for reading. The mount looks at those now and then, to see whether they have grown.
+// considerStat caches a directory's record, since a kernel checks that at every step along a path. It also caches the rest of an inode that lies still, and has been
+// asked about twice with no look-up: a directory, or a file that is open here for reading. The mount looks at those now and then, to see whether they have grown.
 func (c *Client) considerStat(attr *api.Attr) {
+	if c.cache != nil && attr.IsDir() && attr.Links > 0 && c.servesKernel.Load() {
+		c.cache.Want(schema.InodeKey(attr.Inode), true)
+	}
 	isWorthIt := attr.IsDir() || c.files.find(attr.Inode) != nil && !c.Writes(attr.Inode)
 	if !isWorthIt || !c.isSettled(attr) || !c.cache.Repeats(schema.ChangeTimeKey(attr.Inode), uint64(attr.Ctime)) {
 		return
 	}
 	if c.cache.Want(schema.InodeKey(attr.Inode), attr.IsDir()); attr.IsDir() {
 		c.wantTimes(attr.Inode)
+	}
+}
+
+// KnowsTimes reports whether a stat of the directory would probably need no server.
+func (c *Client) KnowsTimes(dir paddock.Inode) bool {
+	return c.Holds(dir) || c.cache.Read(func(tx *cache.Tx) { tx.Get(schema.ChangeTimeKey(dir)); tx.Get(schema.SubdirectoriesKey(dir)) })
+}
+
+// NoteCheck is for a check of a directory's permissions that a loan to the kernel would have spared. That needs its times, which are granted only if it lies still.
+func (c *Client) NoteCheck(dir paddock.Inode) {
+	if c.habits.checked(dir) {
+		c.wantTimes(dir)
 	}
 }
 
@@ -116,10 +131,7 @@ func fingerprint(attr *api.Attr) uint64 {
 	return uint64(attr.Inode) ^ uint64(attr.Ctime)
 }
 
-func (c *Client) isSettled(attr *api.Attr) bool { return c.SettlesIn(attr) < 0 }
-
-// SettlesIn returns how much longer an inode must lie still to be cached.
-func (c *Client) SettlesIn(attr *api.Attr) time.Duration { return youngFor - c.Age(attr.Ctime).Abs() }
+func (c *Client) isSettled(attr *api.Attr) bool { return c.Age(attr.Ctime).Abs() > youngFor }
 
 // Age returns how long ago one of an inode's times was, whatever this machine's clock says.
 func (c *Client) Age(stamp int64) time.Duration {

@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"time"
-
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
@@ -15,19 +13,13 @@ import (
 // statDir spares a busy directory's server the checks of permissions.
 //
 // Only the server knows such a directory's times and count of links. A check needs neither, but makes the very request that stat(2) does.
-// The caller's stack tells them apart. The server is asked anyway once the directory could have come to lie still, or it would never be lent.
-// So it is if a directory that the kernel has in it may have left, since parkMoved goes by the times.
-func (fs *filesystem) statDir(r *request, node uint64) (client.Answer, error) {
-	if fs.dirLoans.NeedsNoTimes(r.inode, node) {
-		if record, cached := fs.client.CachedRecord(r.inode); cached && fs.onlyChecks(r.asker()) {
-			return client.Answer{Attr: record, Partial: true}, nil
-		}
+// The caller's call or stack tells them apart. Whether the directory has come to lie still, and can be lent, is found out in the background.
+func (fs *filesystem) statDir(r *request) (client.Answer, error) {
+	if record, cached := fs.client.CachedRecord(r.inode); cached && lendsDirs() && !fs.client.KnowsTimes(r.inode) && fs.onlyChecks(r.asker()) {
+		fs.client.NoteCheck(r.inode)
+		return client.Answer{Attr: record, Partial: true}, nil
 	}
-	answer, err := fs.client.Stat(r.ctx, r.inode)
-	if left := fs.client.SettlesIn(&answer.Attr); err == nil && left > 0 && lendsDirs() {
-		fs.dirLoans.Update(r.inode, node, func(l *dentry.DirLoan) { l.BusyUntil = time.Now().Add(left) })
-	}
-	return answer, err
+	return fs.client.Stat(r.ctx, r.inode)
 }
 
 // onlyChecks reports whether a request for a directory's attributes, or for an ACL, is for a check of permissions.
@@ -51,7 +43,4 @@ func (fs *filesystem) recallInode(inode paddock.Inode) (heeded bool) {
 // recallName is for client.OnRecall.
 func (fs *filesystem) recallName(dir paddock.Inode, name string) {
 	fs.recallLeases(schema.Link{Dir: dir, Name: name})
-	if at := (dentry.Place{Parent: fs.nodes.NodeOf(dir), Name: name}); lendsDirs() && fs.nodes.At(at).ID != 0 {
-		fs.dirLoans.NoteChild(dir, at, false)
-	}
 }

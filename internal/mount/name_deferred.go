@@ -63,10 +63,3 @@ func (fs *filesystem) deferLookUp(r *request, in *fuse.InHeader, at dentry.Place
 	}
 	return true, syscall.ENOENT
 }
-
-// noteLeft is for a name that this mount has tried to remove or rename. If the kernel now has no directory there, statDir need not look out for one.
-func (fs *filesystem) noteLeft(dir paddock.Inode, at dentry.Place) {
-	if lendsDirs() && fs.nodes.At(at).ID == 0 {
-		fs.dirLoans.NoteChild(dir, at, true)
-	}
-}

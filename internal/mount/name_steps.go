@@ -49,9 +49,6 @@ func (fs *filesystem) lendDir(node uint64, answer *client.Answer) {
 // fillDir is fillFound for a directory. The reply replaces any loan, so it must make one too.
 func (fs *filesystem) fillDir(r *request, at dentry.Place, found *client.Answer, out *fuse.EntryOut) {
 	had := fs.nodes.At(at)
-	if lendsDirs() {
-		fs.dirLoans.NoteChild(r.inode, at, found.Partial) // only the cache gives partial answers
-	}
 	if had.Inode == found.Inode {
 		fs.lendDir(had.ID, found)
 	}

@@ -98,15 +98,19 @@ func touch(path string) error {
 	return unix.Close(fd)
 }
 
-// parkMoved parks the bearers that have left a directory which has changed. It is for a step into that, when the
+// parkMoved parks the bearers that have left a directory which may have changed. It is for a step into that, when the
 // caller has yet to take its lock or pick a name, and so need not be failed. It may miss one that has only just become a bearer.
 func (fs *filesystem) parkMoved(r *request, node uint64, dir *client.Answer) {
-	if dir.Partial || !fs.nodes.MayHaveLostChild(node, dir.Ctime) {
+	if !dir.Partial && !fs.nodes.MayHaveLostChild(node, dir.Ctime) || dir.Partial && !fs.nodes.HasBranched(node) {
+		return
+	}
+	mounts := fs.submounts.mounts.Lately(fs.number)
+	if len(mounts) == 0 {
 		return
 	}
 	path, _ := fs.nodes.Path(node)
 	checked := map[string]bool{}
-	for _, covered := range fs.submounts.mounts.Lately(fs.number) {
+	for _, covered := range mounts {
 		rest, beneath := strings.CutPrefix(covered, path+"/")
 		name, _, _ := strings.Cut(rest, "/")
 		had := fs.nodes.At(dentry.Place{Parent: node, Name: name})

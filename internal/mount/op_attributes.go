@@ -82,7 +82,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 // stat returns attributes once the kernel has their size.
 func (fs *filesystem) stat(r *request, node uint64) (client.Answer, error) {
 	if dentry.IsDir(node) {
-		return fs.statDir(r, node)
+		return fs.statDir(r)
 	}
 	defer r.outsideWrites()
 	fs.publishForWriter(r)

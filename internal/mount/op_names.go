@@ -250,7 +250,6 @@ func (fs *filesystem) Rmdir(cancel <-chan struct{}, in *fuse.InHeader, name stri
 	if err == nil {
 		fs.nodes.Removed(at, fs.foundAt(&r, at))
 	}
-	fs.noteLeft(r.inode, at)
 	return r.endChange(err)
 }
 
@@ -283,7 +282,6 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 			return fs.rename(&r, source, target, request)
 		})
 	}
-	fs.noteLeft(r.inode, source)
 	fs.client.NoteMove(r.ctx, r.caller, moved, schema.Link{Dir: request.ToDir, Name: to}, err)
 	return r.endChange(err)
 }

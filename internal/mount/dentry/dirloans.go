@@ -14,12 +14,6 @@ import (
 // withheldFor is how long a directory is not lent after somebody has needed to hear every step into it.
 const withheldFor = 10 * time.Second
 
-// unsureFor is how long a subdirectory whose entry is not granted has its parent asked about.
-const unsureFor = 2 * time.Second
-
-// maxUnsure bounds the names of those that one directory remembers.
-const maxUnsure = 256
-
 // DirLoans knows which directories' attributes the kernel may be using without a request.
 //
 // The kernel asks for those at each step along a path, to check permissions, unless they are lent. They are while the directory lies still.
@@ -47,10 +41,6 @@ type Guard interface {
 type DirLoan struct {
 	node          uint64
 	withheldUntil time.Time
-	// BusyUntil is the soonest that it can have come to lie still.
-	BusyUntil time.Time
-	// unsure has since when the entry of each subdirectory has not been granted.
-	unsure map[string]time.Time
 	// Attr was first lent at since. It is sure to be right until until, and the kernel has stopped using it by endsBy.
 	Attr                 api.Attr
 	Since, Until, EndsBy time.Time
@@ -163,37 +153,4 @@ func (ls *DirLoans) Forget(dir paddock.Inode, node uint64) {
 	if l := ls.byDir[dir]; l != nil && l.node == node {
 		delete(ls.byDir, dir)
 	}
-}
-
-// NeedsNoTimes reports whether the directory is still busy, and the mount would hear if a subdirectory left it.
-func (ls *DirLoans) NeedsNoTimes(dir paddock.Inode, node uint64) bool {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	l, now := ls.byDir[dir], time.Now()
-	if l == nil || l.node != node || now.After(l.BusyUntil) {
-		return false
-	}
-	for name, since := range l.unsure {
-		if now.Sub(since) < unsureFor {
-			return false
-		}
-		delete(l.unsure, name)
-	}
-	return true
-}
-
-// NoteChild says whether the mount will hear if a subdirectory leaves its name.
-func (ls *DirLoans) NoteChild(dir paddock.Inode, at Place, granted bool) {
-	ls.Update(dir, at.Parent, func(l *DirLoan) {
-		if delete(l.unsure, at.Name); granted {
-			return
-		}
-		if l.unsure == nil {
-			l.unsure = map[string]time.Time{}
-		}
-		if len(l.unsure) >= maxUnsure {
-			l.unsure = map[string]time.Time{"": time.Now()} // which stands for them all
-		}
-		l.unsure[at.Name] = time.Now()
-	})
 }
