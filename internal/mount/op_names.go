@@ -25,7 +25,7 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return fuse.OK
 	}
 	status := fs.lookUp(cancel, in, name, out)
-	if status == fuse.Status(errTryAgain) {
+	if status == fuse.Status(errTryAgain) && fs.visitors.of(in) == nil {
 		fs.hearSteps(in.NodeId) // only a step shows that the next try began later
 	}
 	return status
