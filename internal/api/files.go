@@ -286,6 +286,8 @@ type RenameRequest struct {
 	ToName   string
 	Flags    uint32
 	Believed paddock.Inode // at ToName, as in RemoveRequest
+	// Source, unless it is zero, is what FromName must lead to. Anything else there gives ESTALE.
+	Source paddock.Inode
 }
 
 // Affected lists the inodes that lost or changed a name.

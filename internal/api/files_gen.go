@@ -2291,8 +2291,8 @@ func (z *RemoveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Change")
@@ -2314,6 +2314,11 @@ func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Believed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Believed")
+		return
+	}
+	o, err = z.Source.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Source")
 		return
 	}
 	return
@@ -2384,6 +2389,14 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Source.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2398,7 +2411,7 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameRequest) Msgsize() (s int) {
-	s = 1 + z.Change.Msgsize() + z.FromDir.Msgsize() + msgp.StringPrefixSize + len(z.FromName) + z.ToDir.Msgsize() + msgp.StringPrefixSize + len(z.ToName) + msgp.Uint32Size + z.Believed.Msgsize()
+	s = 1 + z.Change.Msgsize() + z.FromDir.Msgsize() + msgp.StringPrefixSize + len(z.FromName) + z.ToDir.Msgsize() + msgp.StringPrefixSize + len(z.ToName) + msgp.Uint32Size + z.Believed.Msgsize() + z.Source.Msgsize()
 	return
 }
 

@@ -43,4 +43,7 @@ func (fs *filesystem) recallInode(inode paddock.Inode) (heeded bool) {
 // recallName is for client.OnRecall.
 func (fs *filesystem) recallName(dir paddock.Inode, name string) {
 	fs.recallLeases(schema.Link{Dir: dir, Name: name})
+	if at := (dentry.Place{Parent: fs.nodes.NodeOf(dir), Name: name}); lendsDirs() && fs.nodes.At(at).ID != 0 {
+		fs.dirLoans.NoteRecalled(dir, at)
+	}
 }

@@ -183,10 +183,7 @@ func (fs *filesystem) expire(caller proc.Thread, l *dentry.Lease, ended func()) 
 		if at != l.At || !holds.Load() || l.Node == 0 || dentry.IsDir(l.Node) && (fs.nodes.At(at).ID != l.Node || !fs.nodes.Hold(l.Node)) {
 			return errTryAgain
 		}
-		out.NodeId, out.Generation, out.Attr = l.Node, fs.generation(l.Inode), fuse.Attr{Ino: uint64(l.Inode), Mode: l.Kind}
-		fs.holds.again(l.Inode)
-		fs.acls.modes.update(l.Node, func(h *heldMode) { h.lookups++ })
-		fs.forgetAttributes(context.Background(), l.Node)
+		fs.confirm(context.Background(), l.Node, l.Inode, l.Kind, out)
 		return nil
 	}
 	var reached atomic.Bool

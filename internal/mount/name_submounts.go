@@ -98,32 +98,41 @@ func touch(path string) error {
 	return unix.Close(fd)
 }
 
-// parkMoved parks the bearers that have left a directory which may have changed. It is for a step into that, when the
-// caller has yet to take its lock or pick a name, and so need not be failed. It may miss one that has only just become a bearer.
+// parkMoved parks the bearers that have left a directory. It is for a step into that, when the caller has yet to take its lock or pick a name, and so need not be failed.
+// It may miss one that has only just become a bearer, unless its entry has been recalled.
 func (fs *filesystem) parkMoved(r *request, node uint64, dir *client.Answer) {
-	if !dir.Partial && !fs.nodes.MayHaveLostChild(node, dir.Ctime) || dir.Partial && !fs.nodes.HasBranched(node) {
-		return
+	names := fs.dirLoans.TakeRecalled(r.inode, node)
+	if dir.Partial && (node == fuse.FUSE_ROOT_ID || fs.nodes.Get(node).Branched) || !dir.Partial && fs.nodes.MayHaveLostChild(node, dir.Ctime) {
+		names = append(names, fs.bearersIn(node)...)
 	}
-	mounts := fs.submounts.mounts.Lately(fs.number)
-	if len(mounts) == 0 {
-		return
-	}
-	path, _ := fs.nodes.Path(node)
-	checked := map[string]bool{}
-	for _, covered := range mounts {
-		rest, beneath := strings.CutPrefix(covered, path+"/")
-		name, _, _ := strings.Cut(rest, "/")
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
 		had := fs.nodes.At(dentry.Place{Parent: node, Name: name})
-		if !beneath || had.ID == 0 || had.Pinned || checked[name] {
+		if had.ID == 0 || had.Pinned {
 			continue
 		}
-		checked[name] = true
 		found, err := fs.client.Walk(r.ctx, r.caller, r.inode, name)
 		hasLeft := errors.Is(err, syscall.ENOENT) || err == nil && found.Inode != had.Inode
 		if hasLeft && !fs.nodes.Get(had.ID).Pinned && fs.isLivingBearer(r.ctx, had) {
 			fs.park(had)
 		}
 	}
+}
+
+// bearersIn returns the names in a directory that had something mounted on or beneath them at a recent look.
+func (fs *filesystem) bearersIn(node uint64) (names []string) {
+	mounts := fs.submounts.mounts.Lately(fs.number)
+	if len(mounts) == 0 {
+		return nil
+	}
+	path, _ := fs.nodes.Path(node)
+	for _, covered := range mounts {
+		if rest, beneath := strings.CutPrefix(covered, path+"/"); beneath {
+			name, _, _ := strings.Cut(rest, "/")
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // spareBearers returns the failure that must take the place of a look-up's outcome, if any.

@@ -262,6 +262,7 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: fs.nodes.Inode(in.Newdir), ToName: to, Flags: in.Flags}
 	source, target := dentry.Place{Parent: in.NodeId, Name: from}, dentry.Place{Parent: in.Newdir, Name: to}
 	fs.leases.Heard(r.thread())
+	request.Source = fs.uncheckedAt(&r, source)
 	moving := []schema.Link{{Dir: request.FromDir, Name: from}, {Dir: request.ToDir, Name: to}}
 	if in.Flags&unix.RENAME_EXCHANGE == 0 {
 		moving = moving[:1]

@@ -25,6 +25,9 @@ func (c *Call) Rename(r *api.RenameRequest) (*api.Affected, error) {
 	if err != nil {
 		return nil, err
 	}
+	if r.Source != 0 && r.Source != source.id {
+		return nil, syscall.ESTALE
+	}
 	if to.entry == nil && r.Flags != unix.RENAME_EXCHANGE {
 		return c.move(from, to, source, r)
 	}

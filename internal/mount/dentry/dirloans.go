@@ -14,6 +14,9 @@ import (
 // withheldFor is how long a directory is not lent after somebody has needed to hear every step into it.
 const withheldFor = 10 * time.Second
 
+// maxRecalled bounds the recalled entries that one directory remembers.
+const maxRecalled = 8
+
 // DirLoans knows which directories' attributes the kernel may be using without a request.
 //
 // The kernel asks for those at each step along a path, to check permissions, unless they are lent. They are while the directory lies still.
@@ -41,6 +44,8 @@ type Guard interface {
 type DirLoan struct {
 	node          uint64
 	withheldUntil time.Time
+	// recalled has the latest names of subdirectories whose entries have been recalled.
+	recalled []string
 	// Attr was first lent at since. It is sure to be right until until, and the kernel has stopped using it by endsBy.
 	Attr                 api.Attr
 	Since, Until, EndsBy time.Time
@@ -153,4 +158,15 @@ func (ls *DirLoans) Forget(dir paddock.Inode, node uint64) {
 	if l := ls.byDir[dir]; l != nil && l.node == node {
 		delete(ls.byDir, dir)
 	}
+}
+
+// NoteRecalled is for the entry of a subdirectory that the kernel has.
+func (ls *DirLoans) NoteRecalled(dir paddock.Inode, at Place) {
+	ls.Update(dir, at.Parent, func(l *DirLoan) { l.recalled = append(l.recalled[max(len(l.recalled)+1-maxRecalled, 0):], at.Name) })
+}
+
+// TakeRecalled returns each such name once.
+func (ls *DirLoans) TakeRecalled(dir paddock.Inode, node uint64) (names []string) {
+	ls.Update(dir, node, func(l *DirLoan) { names, l.recalled = l.recalled, nil })
+	return names
 }

@@ -362,11 +362,6 @@ func (n *Nodes) MayHaveLostChild(node uint64, ctime int64) (may bool) {
 	return may
 }
 
-// HasBranched reports whether the kernel may have a directory in the node's.
-func (n *Nodes) HasBranched(node uint64) bool {
-	return node == uint64(paddock.Root) || n.Get(node).Branched
-}
-
 // Path returns where the kernel has a directory, from the root.
 func (n *Nodes) Path(node uint64) (path string, known bool) {
 	n.mu.RLock()

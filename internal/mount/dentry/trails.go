@@ -49,6 +49,8 @@ type Sighting struct {
 	// Target is a symbolic link's.
 	Target string
 	When   time.Time
+	// Unchecked says that it is only what the kernel had. See mount/name_deferred.go.
+	Unchecked bool
 }
 
 func NewTrails() Trails {

@@ -52,6 +52,20 @@ func (c *Caller) PurposeOf(name string) (_ Purpose, source string) {
 	return Unknown, ""
 }
 
+// RenamesWithin is for a check of a name that the kernel has. If that is the source of a plain rename within its directory, it returns the target.
+func (c *Caller) RenamesWithin(name string) (target string, ok bool) {
+	call := c.Call()
+	if call.Number != unix.SYS_RENAMEAT2 || uint32(call.Args[4])&^unix.RENAME_NOREPLACE != 0 {
+		return "", false
+	}
+	from, to, seen := c.Thread.Renamed(call)
+	if !seen || from.slashed || to.slashed || from.Last != name || to.Last == name || from.dir != to.dir || from.from != to.from {
+		return "", false
+	}
+	stack := c.Stack()
+	return to.Last, stack.Revalidates() && stack.Renames() && !stack.IsOverlays()
+}
+
 // endsIn returns what follows the last slash of a path, which is nothing if that cannot be read.
 func (t Thread) endsIn(address uint64) string {
 	path, _ := t.readPath(address)

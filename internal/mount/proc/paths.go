@@ -40,6 +40,8 @@ type Name struct {
 	// dir leads to it from the descriptor.
 	dir  string
 	from int32
+	// slashed says that the path ends in a slash, so that the kernel demands a directory.
+	slashed bool
 }
 
 // Renamed returns the names of the rename that the thread waits in.
@@ -60,7 +62,7 @@ func (t Thread) Renamed(call Call) (source, target Name, ok bool) {
 func (t Thread) readName(from, address uint64) (Name, bool) {
 	text, ok := t.readPath(address)
 	dir, last := filepath.Split(strings.TrimRight(text, "/"))
-	return Name{last, dir, int32(from)}, ok
+	return Name{last, dir, int32(from), strings.HasSuffix(text, "/")}, ok
 }
 
 // ParentOf is AccessTarget for the directory that has the name.
