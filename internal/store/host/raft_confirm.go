@@ -24,8 +24,11 @@ import (
 // names it, so an answer can only vouch for reads that began before its question.
 
 // A round goes first to just enough voters, those that last made a difference.
-// The rest are asked if it is still waiting after hedgeDelay, and at every tick.
-const hedgeDelay = 2 * time.Millisecond
+// The rest are asked if it is still waiting after twice the usual time, and at every tick.
+const (
+	minHedgeDelay = 2 * time.Millisecond
+	maxHedgeDelay = 10 * time.Millisecond
+)
 
 // A quorum is a term's count of answers. The term's mutex guards it.
 type quorum struct {
@@ -39,8 +42,20 @@ type quorum struct {
 	open      bool
 	// hedge runs while any round waits.
 	hedge *time.Timer
-	// confirmed is when the latest round that succeeded began.
+	// usual is a moving mean of the time that a round takes.
+	usual time.Duration
+	// confirmed is the latest time after which a majority is known to have seen no later term.
 	confirmed time.Time
+}
+
+func (q *quorum) hedgeDelay() time.Duration { return min(max(2*q.usual, minHedgeDelay), maxHedgeDelay) }
+
+// noteConfirmed is given the beginning of a round that has succeeded, or the proposal of an entry that is committed.
+// A voter takes an entry only if it has seen no later term, so a partition that is being changed needs no probes for reads that trust clocks.
+func (q *quorum) noteConfirmed(since time.Time) {
+	if since.After(q.confirmed) {
+		q.confirmed = since
+	}
 }
 
 type voter struct {
@@ -109,7 +124,7 @@ func (t *Term) joinRound(ctx context.Context) (_ *round, fresh bool, _ error) {
 	}
 	if fresh = !q.open; fresh {
 		if len(q.rounds) == 0 {
-			q.hedge.Reset(hedgeDelay)
+			q.hedge.Reset(q.hedgeDelay())
 		}
 		q.lastRound++
 		q.rounds, q.open = append(q.rounds, &round{number: q.lastRound, began: time.Now(), done: make(chan struct{})}), true
@@ -161,7 +176,8 @@ func (t *Term) setVoters(voters []voter) {
 // release ends the rounds that a majority has vouched for, and reports whether there were any.
 func (q *quorum) release() (released bool) {
 	for len(q.rounds) > 0 && q.isVouchedFor(q.rounds[0]) {
-		q.confirmed = q.rounds[0].began
+		q.noteConfirmed(q.rounds[0].began)
+		q.usual += (min(time.Since(q.rounds[0].began), maxHedgeDelay) - q.usual) / 8
 		close(q.rounds[0].done)
 		q.rounds, released = slices.Delete(q.rounds, 0, 1), true
 	}
@@ -169,7 +185,7 @@ func (q *quorum) release() (released bool) {
 		q.open = false
 		q.hedge.Stop()
 	} else if released {
-		q.hedge.Reset(hedgeDelay)
+		q.hedge.Reset(q.hedgeDelay())
 	}
 	return released
 }

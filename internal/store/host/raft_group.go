@@ -312,7 +312,7 @@ func (g *group) beginTerm() {
 	t := &Term{Partition: g.partition, Number: g.log.Hard.Term, Disk: n.disk, group: g}
 	t.ctx, t.stop = context.WithCancel(n.ctx)
 	t.quorum = quorum{voters: g.otherVoters(), answered: map[uint64]uint64{}}
-	t.quorum.hedge = time.AfterFunc(hedgeDelay, func() { t.probeVoters(true) })
+	t.quorum.hedge = time.AfterFunc(minHedgeDelay, func() { t.probeVoters(true) })
 	g.term, g.vetted, n.announce = t, true, true
 	t.beginComparing()
 	g.slot.term.Store(t)

@@ -194,6 +194,7 @@ func (t *Term) commit() {
 	t.backlog, t.proposed, t.backlogBytes = t.backlog[1:], t.proposed-1, t.backlogBytes-len(e.writes)
 	e.writes = nil
 	t.committed.Add(1)
+	t.quorum.noteConfirmed(e.ends[stageProposal])
 	t.mu.Unlock()
 	e.noteCommitted(t.group.committingAttested)
 	close(e.done)
