@@ -35,8 +35,9 @@ type Client struct {
 	addr    string
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	detours *detours // nil unless it is a pool's, on a network that has them
-	greet   Greeting // may be nil
+	detours *detours                // nil unless it is a pool's, on a network that has them
+	greet   Greeting                // may be nil
+	hearer  *atomic.Pointer[Server] // nil unless it is a pool's
 	// greeting marks the client that a Greeting is given, whose calls do not wait for the connection to be ready.
 	greeting bool
 
@@ -133,7 +134,7 @@ func (c *Client) run(conn *connection) {
 	} else {
 		go c.greetOver(conn)
 	}
-	conn.link.cancel(conn.readLoop())
+	conn.link.cancel(c.readLoop(conn))
 	conn.mu.Lock()
 	defer conn.mu.Unlock()
 	for _, waiter := range conn.waiting {
@@ -260,7 +261,7 @@ func (conn *connection) wantsBuffer(h header) bool {
 	return h.kind == kindReply && conn.waiting[h.number].buffered
 }
 
-func (conn *connection) readLoop() error {
+func (c *Client) readLoop(conn *connection) error {
 	for {
 		h, body, err := conn.link.receive(conn.wantsBuffer)
 		if err != nil {
@@ -269,6 +270,9 @@ func (conn *connection) readLoop() error {
 		a := answer{body: body}
 		switch h.kind {
 		case kindPong:
+			continue
+		case kindNotice:
+			c.hear(conn.link, h, body)
 			continue
 		case kindFailure:
 			f, err := decode[failure]("failure", body.bytes)
@@ -322,6 +326,7 @@ func (conn *connection) watch() {
 type Pool struct {
 	network Network
 	vias    atomic.Pointer[func(addr string) []string]
+	hearer  atomic.Pointer[Server]
 	// Greet, if it is set before the first call, comes first on every connection.
 	Greet Greeting
 
@@ -345,7 +350,7 @@ func (p *Pool) To(addr string) *Client {
 		if network, ok := p.network.(Detourer); ok {
 			c.detours = &detours{network: network, vias: &p.vias, found: make(chan net.Conn)}
 		}
-		p.clients[addr], c.greet = c, p.Greet
+		p.clients[addr], c.greet, c.hearer = c, p.Greet, &p.hearer
 		if p.closed != nil {
 			c.cancel(p.closed)
 		}

@@ -124,7 +124,7 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 	numbered := context.WithValue(serving, serialKey{}, s.connections.Add(1))
 	l := newLink(context.WithValue(numbered, peerKey{}, peer), conn)
 	connection := context.WithValue(l.ctx, connectionKey{}, l.ctx)
-	calls := newUnderWay()
+	calls, noticed := newUnderWay(), context.WithValue(l.ctx, backKey{}, (*Back)(l))
 	for {
 		h, body, err := l.receive(s.wantsBuffer)
 		if err != nil {
@@ -146,7 +146,7 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 		case h.kind == kindNotice && h.method == cancelMethod:
 			calls.cancel(h.number)
 		case h.kind == kindNotice:
-			s.run(l.ctx, peer, h.method, body)
+			s.run(noticed, peer, h.method, body)
 		default:
 			ctx, end, ok := calls.admit(connection, h, len(body.bytes), s.allows(peer, h.method))
 			if !ok {

@@ -276,9 +276,10 @@ func (h *Host) handle() {
 	h.handleLoads()
 	h.Router.Serve(h.Server, func() *route.Map { return h.node.Load().routes.Load() })
 	witness.Confront.Handle(h.Server, h.confront)
-	deliver.Handle(h.Server, func(_ context.Context, e *envelope) (*wire.Empty, error) {
-		n := h.node.Load()
-		n.post(func() { n.receive(e) })
+	h.Pool.Hear(h.Server)
+	deliver.Handle(h.Server, func(ctx context.Context, e *envelope) (*wire.Empty, error) {
+		n, back := h.node.Load(), wire.BackOf(ctx)
+		n.post(func() { n.receive(e, back) })
 		return nil, nil
 	})
 	askTerms.Handle(h.Server, func(_ context.Context, p *probe) (*wire.Empty, error) {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,12 +37,14 @@ type peer struct {
 	addr   string
 	client *wire.Client
 	prober prober
+	// back is the connection that it dialled, if notices go to it that way. See hearOver.
+	back atomic.Pointer[wire.Back]
 
 	// The rest belongs to the loop.
 
-	report  report
-	heardAt tick
-	up      bool
+	report               report
+	heardAt, heardBackAt tick
+	up                   bool
 	// forked means that it has, or may have, seen another history of a third server than this one has.
 	forked bool
 	// wellSince is when it last came up with a working disk, or zero while it is unwell.
@@ -60,7 +63,26 @@ func (n *node) peer(id roster.ServerID) *peer {
 	return nil
 }
 
+// hearOver has two servers share the connection that the one with the lower ID dialled, for as long as its reports come over that.
+func (p *peer) hearOver(back *wire.Back, id roster.ServerID, now tick) {
+	if back != nil && id < p.us {
+		p.back.Store(back)
+		p.heardBackAt = now
+	}
+}
+
+// notify reports whether the notice has been queued.
+func notify[Notice any](p *peer, method wire.Method[Notice, wire.Empty], notice *Notice) bool {
+	if back := p.back.Load(); back != nil && method.NotifyBack(back, notice) {
+		return true
+	}
+	return method.Notify(p.client, notice)
+}
+
 func (p *peer) judge(now, patience tick) {
+	if now-p.heardBackAt > patience/2 {
+		p.back.Store(nil)
+	}
 	p.up = now-p.heardAt < patience
 	switch well := p.up && len(p.report.Held) > 0 && !p.report.Unwell; {
 	case well && p.wellSince == 0:
@@ -239,7 +261,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 	if news != nil && (n.started || n.parked != nil) && n.roster.Version > 0 && (to.report.RosterVersion < n.roster.Version || !to.up) {
 		e.Roster = n.roster
 	}
-	if !deliver.Notify(to.client, e) {
+	if !notify(to, deliver, e) {
 		for _, m := range to.outbox {
 			if g := n.slots[m.Partition].group; g != nil && m.Type == pb.MsgApp {
 				g.raw.ReportUnreachable(m.To)
@@ -275,7 +297,7 @@ func (n *node) report() *report {
 	return r
 }
 
-func (n *node) receive(e *envelope) {
+func (n *node) receive(e *envelope, back *wire.Back) {
 	if e.Founding != n.fingerprint {
 		n.complaint.Do(func() {
 			n.Log.Error("ignoring a server that was given other founders, partitions or replicas; those must be the same everywhere, for good")
@@ -307,6 +329,7 @@ func (n *node) receive(e *envelope) {
 		return
 	}
 	from.heardAt, from.up = n.now, true
+	from.hearOver(back, e.From, n.now)
 	n.hearAttestations(from, e)
 	for i := range e.Messages {
 		if m := &e.Messages[i]; int(m.Partition) < len(n.slots) {

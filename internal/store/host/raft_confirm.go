@@ -247,7 +247,7 @@ func (p *peer) sendProbe() {
 	}
 	clear(r.wanted)
 	r.wanted, r.out = r.wanted[:0], true
-	askTerms.Notify(p.client, &r.probe)
+	notify(p, askTerms, &r.probe)
 }
 
 // nextProbe stops waiting for the probe with that serial, or for any if it is zero.
@@ -266,7 +266,7 @@ func (n *node) answerProbe(asked *probe) {
 		return
 	}
 	asked.From, asked.Questions = from.us, slices.DeleteFunc(asked.Questions, func(q question) bool { return !n.canVouch(q) })
-	tellTerms.Notify(from.client, asked)
+	notify(from, tellTerms, asked)
 }
 
 func (n *node) canVouch(q question) bool {
