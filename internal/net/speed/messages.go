@@ -19,6 +19,8 @@ type Reading struct {
 	Stall, Sync Delay
 	// Busy is the greatest share of the machine's processors that the process has used in one of those seconds.
 	Busy float64
+	// Machine is the same for all processes under one running kernel, or zero if it is not known.
+	Machine uint64
 }
 
 // A Delay sums up the means of each of the last few seconds.

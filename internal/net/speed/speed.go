@@ -6,12 +6,15 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
@@ -32,15 +35,13 @@ const (
 // WhySlow returns "" unless the reading stands out from the others. If most are slow, none is.
 func (r Reading) WhySlow(others []Reading) string {
 	var stalls, syncs []time.Duration
-	var busy []float64
 	for _, other := range others {
-		busy = append(busy, other.Busy)
 		if stalls = append(stalls, other.Stall.Worst); other.Sync.Worst > 0 {
 			syncs = append(syncs, other.Sync.Worst)
 		}
 	}
 	switch {
-	case r.Stall.standsOut(slowStall, stalls) && !r.isBusiest(busy):
+	case r.Stall.standsOut(slowStall, stalls) && !r.isBusiest(others):
 		return fmt.Sprintf("its process waits %v on average for its machine to run it", r.Stall.Median.Round(time.Millisecond))
 	case r.Sync.standsOut(slowSync, syncs):
 		return fmt.Sprintf("its disk takes %v to sync", r.Sync.Median.Round(time.Millisecond))
@@ -54,9 +55,25 @@ func (d Delay) standsOut(least time.Duration, others []time.Duration) bool {
 
 // isBusiest reports whether the server's own work could explain its stalls, since a scheduler makes the greediest
 // process wait. That work would follow its leads to any other server. One that is starved gets less done than the others.
-func (r Reading) isBusiest(others []float64) bool {
-	return r.Busy > 0.5 || r.Busy > max(0.1, 1.25*median(others))
+// Among servers that compete for one machine's processors the slightest lead counts, since the scheduler keeps their shares close.
+func (r Reading) isBusiest(others []Reading) bool {
+	var bars []float64
+	for _, other := range others {
+		if r.Machine == 0 || r.Machine != other.Machine {
+			other.Busy *= 1.25
+		}
+		bars = append(bars, other.Busy)
+	}
+	return r.Busy > 0.5 || r.Busy > max(0.1, median(bars))
 }
+
+var machine = sync.OnceValue(func() uint64 {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return 0
+	}
+	return xxhash.Sum64(boot)
+})
 
 func median[T cmp.Ordered](values []T) T { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
@@ -85,7 +102,7 @@ func (m *Meter) Run(ctx context.Context, then func(Reading)) {
 		}
 		took, count := m.syncs()
 		syncs[i] = (took - timeBefore) / time.Duration(max(count-countBefore, 1))
-		reading := Reading{delayOf(stalls), delayOf(syncs), slices.Max(busy[:])}
+		reading := Reading{delayOf(stalls), delayOf(syncs), slices.Max(busy[:]), machine()}
 		if m.reading.Store(&reading); then != nil {
 			then(reading)
 		}

@@ -11,24 +11,27 @@ func TestOnlyAServerThatKeepsStandingOutIsSlow(t *testing.T) {
 	syncs := func(mean time.Duration) Reading { return Reading{Sync: Delay{mean, mean}} }
 	steady, starved := stalls(0, 0, 0, 0, 0), stalls(0, 0, 90*ms, 120*ms, 100*ms)
 	busy := func(r Reading, share float64) Reading { r.Busy = share; return r }
+	on := func(machine uint64, r Reading) Reading { r.Machine = machine; return r }
 	for name, c := range map[string]struct {
 		own    Reading
 		others []Reading
 		isSlow bool
 	}{
-		"starved for three seconds":    {starved, []Reading{steady, steady}, true},
-		"paused briefly and often":     {stalls(4*ms, 0, 6*ms, 3*ms, 5*ms), []Reading{steady, steady}, true},
-		"one of two slow, of five":     {starved, []Reading{starved, steady, steady, steady}, true},
-		"paused twice":                 {stalls(0, 9000*ms, 0, 500*ms, 0), []Reading{steady, steady}, false},
-		"one of two slow, of three":    {starved, []Reading{starved, steady}, false},
-		"on a host that all share":     {stalls(9*ms, 9*ms, 9*ms, 9*ms, 9*ms), []Reading{stalls(0, 0, 0, 0, 3*ms), stalls(0, 4*ms, 0, 0, 0)}, false},
-		"the busiest on a shared host": {busy(starved, 0.3), []Reading{busy(steady, 0.2), busy(steady, 0.2)}, false},
-		"starved beside busier ones":   {busy(starved, 0.15), []Reading{busy(steady, 0.3), busy(steady, 0.3)}, true},
-		"alone":                        {starved, nil, false},
-		"on a slow disk":               {syncs(50 * ms), []Reading{syncs(ms), syncs(2 * ms)}, true},
-		"on a disk that is no worse":   {syncs(50 * ms), []Reading{syncs(20 * ms), syncs(20 * ms)}, false},
-		"on a disk that will do":       {syncs(5 * ms), []Reading{syncs(ms / 10), syncs(ms / 10)}, false},
-		"beside idle disks":            {syncs(50 * ms), []Reading{syncs(0), syncs(0)}, false},
+		"starved for three seconds":       {starved, []Reading{steady, steady}, true},
+		"paused briefly and often":        {stalls(4*ms, 0, 6*ms, 3*ms, 5*ms), []Reading{steady, steady}, true},
+		"one of two slow, of five":        {starved, []Reading{starved, steady, steady, steady}, true},
+		"paused twice":                    {stalls(0, 9000*ms, 0, 500*ms, 0), []Reading{steady, steady}, false},
+		"one of two slow, of three":       {starved, []Reading{starved, steady}, false},
+		"on a host that all share":        {stalls(9*ms, 9*ms, 9*ms, 9*ms, 9*ms), []Reading{stalls(0, 0, 0, 0, 3*ms), stalls(0, 4*ms, 0, 0, 0)}, false},
+		"the busiest on a shared host":    {busy(starved, 0.3), []Reading{busy(steady, 0.2), busy(steady, 0.2)}, false},
+		"starved beside busier ones":      {busy(starved, 0.15), []Reading{busy(steady, 0.3), busy(steady, 0.3)}, true},
+		"just the busiest of one machine": {on(1, busy(starved, 0.3)), []Reading{on(1, busy(steady, 0.25)), on(1, busy(steady, 0.25))}, false},
+		"as busy on a machine of its own": {on(1, busy(starved, 0.3)), []Reading{on(2, busy(steady, 0.25)), on(3, busy(steady, 0.25))}, true},
+		"alone":                           {starved, nil, false},
+		"on a slow disk":                  {syncs(50 * ms), []Reading{syncs(ms), syncs(2 * ms)}, true},
+		"on a disk that is no worse":      {syncs(50 * ms), []Reading{syncs(20 * ms), syncs(20 * ms)}, false},
+		"on a disk that will do":          {syncs(5 * ms), []Reading{syncs(ms / 10), syncs(ms / 10)}, false},
+		"beside idle disks":               {syncs(50 * ms), []Reading{syncs(0), syncs(0)}, false},
 	} {
 		if why := c.own.WhySlow(c.others); (why != "") != c.isSlow {
 			t.Errorf("%s: %q", name, why)
