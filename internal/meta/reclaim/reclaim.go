@@ -44,6 +44,7 @@ type reclaimer struct {
 	store      *store.Store
 	lookout    *Lookout
 	pool       *wire.Pool
+	server     *wire.Server
 	log        *slog.Logger
 	metrics    metrics
 	absent     absentees
@@ -67,7 +68,7 @@ func Start(config Config) {
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{Name: "paddock_reclaim_" + name + "_total", Help: help})
 	}
-	r := &reclaimer{store: config.Store, lookout: config.Lookout, pool: config.Pool, log: config.Log, candidates: newCandidates()}
+	r := &reclaimer{store: config.Store, lookout: config.Lookout, pool: config.Pool, server: config.Server, log: config.Log, candidates: newCandidates()}
 	r.sweeping, r.recounting = make(chan struct{}, sweepsAtOnce), make(chan struct{}, 1)
 	r.absent.until = map[string]time.Time{}
 	r.whole, _ = lru.New[paddock.ArenaID, map[string]uint64](1 << 12) // fails only for a size below 1

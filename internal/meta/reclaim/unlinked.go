@@ -59,7 +59,8 @@ func (r *reclaimer) freeUnlinked(term context.Context, p paddock.Partition) {
 
 // awaitUnheld returns the inodes that nobody has open, or ever will. It puts the others back for a later round.
 func (r *reclaimer) awaitUnheld(ctx context.Context, p paddock.Partition, b *backlog, keys []kv.Key) []unlinked {
-	if !wait.For(ctx, openGrace-roundPause) {
+	// On an overloaded server, an Open that came within the grace may still be waiting for its turn.
+	if !wait.For(ctx, openGrace-roundPause) || !r.server.AwaitQueued(ctx) {
 		return nil
 	}
 	listed, open, err := r.closeAndCount(ctx, p, keys)

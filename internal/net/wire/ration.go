@@ -2,7 +2,9 @@ package wire
 
 import (
 	"container/heap"
+	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -94,6 +96,23 @@ func (s *Server) Ration(limits Limits, ids ...uint16) {
 			methods[id] = m
 		}
 	})
+}
+
+// AwaitQueued returns once every call that now waits for its turn has had it, and reports false if ctx ends first.
+func (s *Server) AwaitQueued(ctx context.Context) bool { return s.ration.awaitQueued(ctx) }
+
+func (r *ration) awaitQueued(ctx context.Context) bool {
+	r.mu.Lock()
+	queued := slices.Clone(r.waiting)
+	r.mu.Unlock()
+	for _, t := range queued {
+		select {
+		case <-t.turn:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 func (m method) isRationedFor(caller Peer) bool {

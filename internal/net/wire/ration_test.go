@@ -143,3 +143,19 @@ func TestOnlyTheChosenMethodsQueueAndNeverForAServer(t *testing.T) {
 		t.Error("the wrong calls are rationed")
 	}
 }
+
+func TestAWaitForTheQueueEndsWithTheCallsThatWereInIt(t *testing.T) {
+	withRation(t, Limits{Least: 1, Most: 1, Span: time.Hour}, func(t *testing.T, r *rationTest) {
+		from, ended := new(share), make(chan bool, 1)
+		r.call(from, 3, 0)
+		go func() { ended <- r.awaitQueued(t.Context()) }()
+		synctest.Wait()
+		r.call(from, 5, 0)
+		if r.endOldest(); len(ended) > 0 {
+			t.Error("it ended while an earlier call still waited")
+		}
+		if r.endOldest(); len(ended) == 0 {
+			t.Error("it waits for later calls")
+		}
+	})
+}
