@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net/rpc"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/wait"
@@ -96,6 +97,8 @@ type run struct {
 	key       cipher.Block
 	survivors []int
 	book      *book
+	// hasParted is set once the run has hung up on its peer.
+	hasParted atomic.Bool
 	// peer is the copy at Checker, or nil.
 	peer *rpc.Client
 	// part, if set, returns once no other copy has more for this one to check.

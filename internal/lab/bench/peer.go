@@ -69,7 +69,9 @@ func (r *run) meetPeers(ctx context.Context, s *scene) (part func(), err error) 
 	}
 	go func() {
 		defer close(served)
-		if conn, err := listener.Accept(); err == nil {
+		conn, err := listener.Accept()
+		// While the port stayed open, the kernel would accept the neighbour's next run on it.
+		if listener.Close(); err == nil {
 			<-r.book.opened
 			server.ServeConn(conn)
 		}
@@ -83,6 +85,7 @@ func (r *run) meetPeers(ctx context.Context, s *scene) (part func(), err error) 
 		}
 	}
 	return func() {
+		r.hasParted.Store(true)
 		r.peer.Close()
 		listener.Close()
 		select {
@@ -93,9 +96,9 @@ func (r *run) meetPeers(ctx context.Context, s *scene) (part func(), err error) 
 	}, nil
 }
 
-// claim has the other copy check something, and returns once it has.
+// claim has the other copy check something, and returns once it has. A thread that was stuck until after the run has nobody to ask.
 func (r *run) claim(c Claim) {
-	if err := r.peer.Call("checker.Check", c, &struct{}{}); err != nil {
+	if err := r.peer.Call("checker.Check", c, &struct{}{}); err != nil && !r.hasParted.Load() {
 		r.book.aside(r.survivors[0], func() error { return fmt.Errorf("the copy at --checker: %w", err) })
 	}
 }
