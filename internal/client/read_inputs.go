@@ -52,6 +52,16 @@ type extentMap struct {
 	extents []schema.Extent
 }
 
+// IsInput reports whether the file lies still, so that the kernel's pages of it would last. A log does not, since each append would recall them.
+func (h *Handle) IsInput() bool {
+	c, attr := h.file.client, h.LastAttr()
+	still := c.isSettled(&attr) && (IsPutInPlace(&attr) || c.Age(attr.Mtime) > longStill)
+	return still && attr.Size > 0 && !attr.Mapped && attr.Writer == 0 && c.cache != nil && !c.Held() && !c.SquashesRoot() && !c.lockers.any(attr.Inode)
+}
+
+// WantRecord has an input's attributes cached, so that they can be lent.
+func (h *Handle) WantRecord() { h.file.client.cache.Want(schema.InodeKey(h.Inode()), false) }
+
 // isGranted reports whether the file has proved to be an input: see worth.go.
 func (f *file) isGranted() bool {
 	return f.client.cache.Read(func(tx *cache.Tx) { tx.Get(schema.InodeKey(f.inode)) })

@@ -68,6 +68,7 @@
 //	page_longreads.go   one state for a read of many requests
 //	page_ringreads.go   the same for one whose call cannot be seen, which ends early if its bytes are overwritten
 //	page_cachedreads.go the same for a read through the page cache, which changes wait for
+//	page_inputs.go      files that lie still are read through the page cache, and stay there
 //	page_splices.go     the same for a sendfile(2), which ends early if its source changes
 //	page_followed.go    the sizes of files that are open for reading and have no delegation
 //	page_stores.go      what has been stored to maps is fetched before a rename, a syncfs or a stop

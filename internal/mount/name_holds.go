@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -139,7 +140,7 @@ func (hs *holds) idle() (nodes []uint64) {
 
 func (fs *filesystem) pruneIdle(ctx context.Context) {
 	for wait.For(ctx, pruneAfter/2) {
-		if nodes := fs.holds.idle(); len(nodes) > 0 {
+		if nodes := slices.DeleteFunc(fs.holds.idle(), fs.isKeptInput); len(nodes) > 0 {
 			fs.device.Prune(nodes...)
 		}
 	}

@@ -43,7 +43,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	var err error
 	// The kernel names a handle when it asks for the sake of a read or a seek, and not for fstat(2).
 	if f := fs.files.get(in.Fh()); f != nil {
-		answer.Attr, err = fs.statOpen(&r, f)
+		answer, err = fs.statForRead(&r, f)
 		if err == nil {
 			err = f.MayRead(r.ctx, r.caller) // the read may find its pages, and ask us nothing more
 		}

@@ -24,6 +24,7 @@ type openFile struct {
 	*client.Handle
 	record *vfs.File
 	direct bool
+	input  bool // see page_inputs.go
 	reads  bool // so it can be mapped, or spliced from
 	stores bool // so a map of it can be stored to
 	syncs  bool // it has O_DSYNC
@@ -53,6 +54,9 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 		out.OpenFlags = fuse.FOPEN_NOFLUSH
 		if in.Flags&keepingVisit != 0 {
 			out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+		}
+		if in.NodeId == probeNode && in.Flags&directProbe != 0 {
+			out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 		}
 		return fuse.OK // and no handle
 	}
@@ -107,7 +111,7 @@ func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, a
 
 // opened chooses how the kernel treats a file. If it fails, it releases the handle.
 //
-// Reads and writes bypass the page cache: a read of pages can return their padding, and a write changes them before it asks.
+// Except for inputs, reads and writes bypass the page cache: a read of pages can return their padding, and a write changes them before it asks.
 // But before Linux 6.6 only cached files can be mapped shared.
 func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, out *fuse.OpenOut) error {
 	mode := flags & syscall.O_ACCMODE
@@ -131,9 +135,11 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 		fs.release(f)
 		return err
 	}
-	if f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, f, flags) {
+	switch f.input = fs.openInput(r, f, flags); {
+	case f.input:
+	case f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, f, flags):
 		handle.WritesThroughPages()
-	} else {
+	default:
 		out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true
 	}
 	if keepPages && !(fs.mapsDirectFiles && f.stores && !f.direct && !handle.LastAttr().Mapped) { // see mayBeStoredTo

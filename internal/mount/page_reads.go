@@ -79,6 +79,7 @@ func (fs *filesystem) readsUnderDelegation(r *request, f *openFile) (bool, error
 // readDirect leaves no memory map of the file behind what it has read.
 func (fs *filesystem) readDirect(r *request, f *openFile, into []byte, offset uint64) (n int, err error) {
 	defer r.outsideWrites()
+	f.record.NoteDirectRead()
 	if err := cmp.Or(f.Err(), f.record.TakeStores(r.ctx, offset, offset+uint64(len(into)))); err != nil {
 		return 0, err
 	}

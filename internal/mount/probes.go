@@ -67,3 +67,25 @@ func (fs *filesystem) probeGaps() {
 		fs.log.Warn("this kernel may clear pages before a write beyond a file's end, so the mount fails such a write if the file has just grown on another node and been read here", "error", err)
 	}
 }
+
+// directProbe marks a visitor's open of the probe's file that is to be direct. It means nothing else for a regular file.
+const directProbe = unix.O_NONBLOCK
+
+// probeSplices finds out whether a splice from a file that is open for direct I/O goes through the page cache.
+func (fs *filesystem) probeSplices() {
+	_ = fs.onProbeFile(uint64(len(probeBytes)), unix.O_RDONLY|directProbe, func(fd int) error { // in doubt, no read goes unheard
+		var pipe [2]int
+		if err := unix.Pipe2(pipe[:], unix.O_CLOEXEC); err != nil {
+			return err
+		}
+		defer unix.Close(pipe[0])
+		defer unix.Close(pipe[1])
+		held := make([]byte, len(probeBytes))
+		if _, err := unix.Splice(fd, nil, pipe[1], nil, len(held), 0); err != nil {
+			return err
+		}
+		fs.readProbeCache(0, held)
+		fs.splicesUnasked.Store(bytes.Equal(held, probeBytes))
+		return nil
+	})
+}

@@ -158,6 +158,8 @@ func (fs *filesystem) findLobby() {
 		defer close(found)
 		if fs.probeRaises(); !fs.mapsDirectFiles {
 			fs.probeGaps()
+		} else {
+			fs.probeSplices()
 		}
 	}()
 	select {

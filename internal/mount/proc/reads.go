@@ -69,6 +69,15 @@ func (s Stack) takesPages() bool {
 	return s.has(" filemap_read+") || s.has(" filemap_get_pages") || s.has(" filemap_splice_read") || s.has("generic_file_buffered_read")
 }
 
+// MayReadPagesOf is for a thread that sleeps in a read of some file's pages. A splice that the kernel serves unasked does not count.
+func (t Thread) MayReadPagesOf(call Call, inode uint64) bool {
+	if call.IsRead() {
+		its := field(t.fdinfo(uint32(call.Args[0])), "ino")
+		return its == "" || its == fmt.Sprint(inode)
+	}
+	return !Stack(t.read("stack")).has(" filemap_splice_read")
+}
+
 // AwaitsNextPage reports whether a thread that sleeps in a read of pages has copied all that it had in hand.
 func (t Thread) AwaitsNextPage() bool {
 	stack := Stack(t.read("stack"))

@@ -122,7 +122,9 @@ func (f *File) awaitLanding(ctx context.Context, r *reply, patience time.Duratio
 // change runs a request that holds the inode's lock. Begins marks the first or only one of a call that will change bytes, and has not done so yet.
 func (f *File) change(ctx context.Context, n need, begins bool, thread uint32, work func() error) error {
 	defer f.beginLocked()()
-	f.land()
+	if f.land(); f.readers == 0 && f.lingers.Load() {
+		f.recall()
+	}
 	inTurn := func() error {
 		if rs := &f.padding.reads; begins && f.padding.cachedReads {
 			rs.amidWrite = false

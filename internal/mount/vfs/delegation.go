@@ -142,7 +142,11 @@ func (f *File) Rest() {
 	f.mu.Lock()
 	defer f.unlock()
 	f.unpinIfIdle()
-	if f.handedOver || f.held != delegation.None && f.users == 0 && !f.hasPages() && time.Since(f.usedAt) > idleFor {
+	limit := idleFor
+	if f.lingers.Load() || f.padding.input.is {
+		limit = lingerFor
+	}
+	if f.handedOver || f.held != delegation.None && f.users == 0 && !f.hasPages() && time.Since(f.usedAt) > limit {
 		f.recall()
 	}
 }
@@ -151,7 +155,7 @@ func (f *File) Rest() {
 func (f *File) Flush() {
 	f.mu.Lock()
 	defer f.unlock()
-	if f.held != delegation.None && !f.recalled && !f.paged && !f.unfinished && f.users == 0 && f.offers == 0 && !f.hasPages() && (f.unlanded == nil || f.unlanded.isWrite) {
+	if f.held != delegation.None && !f.recalled && !f.paged && !f.hasUnheardReads() && !f.unfinished && f.users == 0 && f.offers == 0 && !f.hasPages() && (f.unlanded == nil || f.unlanded.isWrite) {
 		f.release()
 	}
 }
@@ -170,7 +174,7 @@ func (f *File) recall() {
 }
 
 func (f *File) isQuiet() bool {
-	return f.users == 0 && f.offers == 0 && !f.hasPages() && !f.needsLock()
+	return f.users == 0 && f.offers == 0 && !f.hasPages() && !f.needsLock() && !f.hasUnheardReads()
 }
 
 // needsLock reports whether a reply may be on its way, a write half done, or a truncation about to hold up write-backs.
@@ -187,6 +191,7 @@ func (f *File) needsLock() bool {
 
 func (f *File) release() {
 	f.doubted = false
+	f.stopLingering()
 	f.table.client.Return(f.inode)
 	f.padding.reads.overtake()
 	f.unfinished, f.handedOver, f.miscopied, f.refused = false, false, false, span{}

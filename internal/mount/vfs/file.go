@@ -3,6 +3,7 @@ package vfs
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -44,6 +45,11 @@ type File struct {
 	mayAsk      time.Time // so that the writer of a file that grows does not wait out the slack too
 
 	grants uint64 // counts the delegations; see handback.go
+
+	// See inputs.go. The table keeps the record while it lingers.
+	lingers     atomic.Bool
+	keptPages   bool // by the last reader, under the delegation that is still held
+	directReads atomic.Int64
 
 	// busy keeps loads out while the bytes, the size or the pages are being changed.
 	busy bool
@@ -102,6 +108,7 @@ func (f *File) Open(ctx context.Context, reads, writes bool) (keepPages bool, er
 	if reads {
 		f.readers, f.opening = f.readers+1, f.opening+1
 		defer func() { f.opening-- }()
+		f.revive()
 	}
 	// No request tells of a store to a page that is there already.
 	outgrown := func() bool { return writes && f.sharesPages }
@@ -120,7 +127,7 @@ func (f *File) Open(ctx context.Context, reads, writes bool) (keepPages bool, er
 	return f.paged && !f.isLost(), err
 }
 
-// Close notes the release of a descriptor. The pages that the last reader leaves are clean, and the next open drops them.
+// Close notes the release of a descriptor. The pages that the last reader leaves are clean, and the next open drops them unless they are an input's.
 func (f *File) Close(reads bool) {
 	f.mu.Lock()
 	defer f.unlock()
@@ -133,6 +140,7 @@ func (f *File) Close(reads bool) {
 	if f.readers > 0 {
 		return
 	}
+	lingers := f.linger()
 	if f.storable {
 		f.table.countStorable(-1)
 	}
@@ -144,8 +152,9 @@ func (f *File) Close(reads bool) {
 	}
 	f.paged, f.storable, f.showsStores, f.padding = false, false, false, padding{}
 	f.pinned, f.heldMtime = nil, 0
-	f.forgetPages(f.serial)
-	f.recall()
+	if f.forgetPages(f.serial); !lingers {
+		f.recall()
+	}
 }
 
 // IsRead reports whether the file is open for reading, and whether that has used pages.

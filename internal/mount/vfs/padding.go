@@ -24,10 +24,11 @@ type padding struct {
 
 	cachedReads bool
 	reads       reads
+	input       input
 }
 
 // ExpectCachedReads says that a new descriptor will read through the pages. Until the last reader has gone,
-// the kernel is lent no attributes, so that each read(2) begins with a request.
+// the kernel is lent no attributes, so that each read(2) begins with a request. An input is the exception.
 func (f *File) ExpectCachedReads() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -37,11 +38,11 @@ func (f *File) ExpectCachedReads() {
 	}
 }
 
-// HasCachedReads reports whether ExpectCachedReads is in force.
+// HasCachedReads reports whether ExpectCachedReads is in force, so that no attributes may be lent now.
 func (f *File) HasCachedReads() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.padding.cachedReads
+	return f.padding.cachedReads && !f.lend()
 }
 
 // IsReadBy reports whether the thread has begun a read(2) of the pages.

@@ -82,11 +82,14 @@ func (f *File) outlastReads(ctx context.Context) (resume func()) {
 	inTime := func() bool {
 		return slices.ContainsFunc(slices.Collect(maps.Values(rs.byThread)), func(r *read) bool { return !r.overtaken })
 	}
-	for inTime() && time.Since(began) < takePatience && ctx.Err() == nil && !f.isLost() && !f.standsIn && !f.miscopied {
-		over := maps.Clone(rs.byThread)
+	for inTime() && time.Since(began) < takePatience && ctx.Err() == nil && !f.isLost() && !(f.standsIn && (f.copiedTo || !f.padding.input.is)) && !f.miscopied {
+		over, loads := maps.Clone(rs.byThread), f.serial
 		f.unlocked(func() { maps.DeleteFunc(over, func(_ uint32, r *read) bool { return !r.Returned() }) })
 		maps.DeleteFunc(rs.byThread, func(thread uint32, r *read) bool { return over[thread] == r })
 		f.awaitFor(ctx, grace, func() bool { return !inTime() })
+		if f.padding.input.is && f.recalled && (f.serial != loads || len(f.unanswered) > 0) {
+			began = time.Now() // a long read is getting on, and the delegation's lapse bounds the wait
+		}
 	}
 	return func() { rs.awaited = max(rs.awaited-1, 0) } // the last reader's close may have reset it
 }
@@ -98,20 +101,36 @@ func (rs *reads) overtake() {
 }
 
 // mendReads comes between the reading of a load's bytes and its answer.
-func (f *File) mendReads(ctx context.Context) (err error) {
+func (f *File) mendReads(ctx context.Context) error {
 	rs := &f.padding.reads
 	if f.held == delegation.None || f.isLost() {
+		if f.hasUnheardReads() {
+			if err := f.whileMending(ctx, f.hearReads); err != nil {
+				return err
+			}
+		}
 		rs.overtake()
 	}
 	if len(rs.byThread) == 0 && !rs.mending {
 		return nil
 	}
+	return f.whileMending(ctx, f.mendOvertaken)
+}
+
+// whileMending runs work while no load is answered.
+func (f *File) whileMending(ctx context.Context, work func(context.Context) error) error {
+	rs := &f.padding.reads
 	// The memory of a read may be a map of this very file.
 	if !f.awaitFor(ctx, 2*takePatience, func() bool { return !rs.mending }) {
 		return errUnmended
 	}
 	rs.mending = true
 	defer func() { rs.mending = false }()
+	return work(ctx)
+}
+
+func (f *File) mendOvertaken(ctx context.Context) (err error) {
+	rs := &f.padding.reads
 	for thread, r := range maps.Clone(rs.byThread) {
 		if !r.overtaken {
 			continue

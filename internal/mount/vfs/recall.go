@@ -25,6 +25,9 @@ func (f *File) giveBack() {
 	defer letGo()
 	lock := &inodeLock{ctx: ctx}
 	go f.sweepWhileLost(ctx)
+	if f.hasUnheardReads() {
+		f.table.kernel.Expire(f.inode)
+	}
 	slots := f.table.recalls[f.storable]
 	f.unlocked(func() { slots <- struct{}{} })
 	defer func() { <-slots }()
@@ -41,8 +44,10 @@ func (f *File) giveBack() {
 		if err != nil || f.offers > 0 || time.Now().Before(f.turnEnds) || !f.mayGoOn(lock) || f.users > 0 {
 			continue
 		}
-		if !f.hasPages() {
+		if !f.hasPages() && f.mayEnd(ctx) {
 			break
+		} else if !f.hasPages() {
+			continue
 		}
 		if !f.evict(ctx, &evicted) || f.offers > 0 {
 			f.closed = false
@@ -53,13 +58,25 @@ func (f *File) giveBack() {
 			if f.mayRise = time.Now().Add(f.table.slack); f.grows {
 				f.mayAsk, f.grows = f.mayRise, false
 			}
-			break
+			if f.mayEnd(ctx) {
+				break
+			}
+			continue
 		}
 		f.closed = false
 		_ = f.await(ctx, func() bool { return !f.mustYield() }) // the next turn waits on
 	}
 	f.evicting = false
 	f.release()
+}
+
+// mayEnd is for a recall that has dropped the pages. Unheard reads can then only fall asleep, so it finds them, and they finish on its next turn.
+func (f *File) mayEnd(ctx context.Context) bool {
+	if !f.hasUnheardReads() {
+		return true
+	}
+	_ = f.whileMending(ctx, f.hearReads) // the next turn tries again
+	return false
 }
 
 // standIn lets a recall go first, on the strength of the inode's lock that the request holds. See holdsUpDrop.

@@ -62,7 +62,7 @@ func (t *Table) Found(inode paddock.Inode, size uint64) (told uint64, lend bool)
 	case f.least != f.most, f.shunsDrops():
 		t.kernel.Expire(inode)
 	}
-	return f.least, f.has(size) && !f.padding.cachedReads
+	return f.least, f.has(size) && (!f.padding.cachedReads || f.lend())
 }
 
 // Show is for an open, a seek or a lock. It gives the kernel the file's size, which is no older than known, and returns it.

@@ -12,6 +12,7 @@
 //  5. The size does not rise over the padding of a page that a reader has in hand (padding.go).
 //  6. If a page leaves the kernel while a direct read may be filling it, the next sync fails (pinned.go). A recall first waits for the read (evict.go).
 //  7. A recall or a direct change waits for the reads of pages that are under way, and one that it overtakes is mended before the next load (reads.go).
+//  8. An input's delegation and pages outlast its descriptors, and its reads may make no request (inputs.go).
 //
 // A file that is only written, or only read with read(2), needs no delegation here, unless a Write asks for one.
 //
@@ -132,6 +133,7 @@ type Table struct {
 	// These count the pages whose sums are kept, the files that may have been stored to, and the loads that have yet to be let in.
 	tracked, storable, parked atomic.Int64
 	showStores                atomic.Int64 // see File.NoteOthersStores
+	lingering                 atomic.Int64 // see inputs.go
 	announcing                sync.Mutex   // orders the changes of storable
 	// recalls holds a value for each that is under way, by File.storable. Those with nothing to write back do not queue behind those that need servers.
 	recalls map[bool]chan struct{}
@@ -173,7 +175,7 @@ func (f *File) Done() {
 	t := f.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if f.uses--; f.uses == 0 {
+	if f.uses--; f.uses == 0 && !f.lingers.Load() {
 		delete(t.used, f.inode)
 		t.idle.Add(f.inode, f)
 	}

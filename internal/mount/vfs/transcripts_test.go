@@ -136,6 +136,20 @@ func (w *world) do(ctx context.Context, words []string) {
 		var keep bool
 		keep, err = w.file.Open(ctx, reads, writes > 0)
 		w.say("opened, and", map[bool]string{true: "keeps", false: "drops"}[keep], "pages")
+	case "input":
+		var keep bool
+		keep, err = w.file.Open(ctx, true, false)
+		is := w.file.OpenInput(ctx, func() func(context.Context) (map[uint32]vfs.Read, error) {
+			return func(context.Context) (map[uint32]vfs.Read, error) {
+				w.say("find unheard reads")
+				return map[uint32]vfs.Read{9: w}, nil
+			}
+		})
+		w.say("input:", is, "and keeps pages:", keep)
+	case "lend":
+		w.say(w.file.Lend(10))
+	case "rest":
+		w.file.Rest()
 	case "flush":
 		w.file.Flush()
 	case "release":
