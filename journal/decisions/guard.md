@@ -22,6 +22,8 @@ So the kill now waits until the lease has run out. After a kill every request fa
 
 Our first mount had a timer for each file, at 100 ms once its delegation had lapsed. With 8,000 maps in an outage that is 80,000 a second. One word now says that the mount runs, and the files' times are renewed together.
 
+After that kill the dropping races the fence. With `LEASE=10s DIRTY=60000`, `stopped-mount-maps-no-old-input` lost that race in one run of two. Capping a mount's dirty pages by its `max_bytes` in `/sys/class/bdi` would end both the kill and the race, from Linux 6.2. It was not tried.
+
 A load that the mount had in hand when it was stopped is read again when it wakes. Otherwise a reader that came after the overwrite, and waited for that page, would get the old bytes.
 
 ## Cost
