@@ -1,6 +1,6 @@
 # Inputs in the page cache
 
-**This was built in `b23ed6d5`, and removed in `dd5cf615`, because it weakened a promise.** The design below, and its three cases, are those of the first commit.
+**This was built twice.** The first design (`b23ed6d5`) was removed in `dd5cf615`, because it weakened a promise. [The second](#the-second-design) is in use.
 
 Every `read` is a request, so reading a texture again takes 3 to 60 times as long as on MooseFS. The floor is the kernel's own copy, with no request at all.
 
@@ -40,13 +40,28 @@ On an emulated Linux 6.1, `overtaken-read-of-an-input-sees-one-state` ran out of
   In `stopped-mount-sends-no-old-input` the overwrite waited 4.0 s, and now waits 10.0 s. The case still fails after that fence, as it did before, and the README lists it.
 - **It gave a false error with no fault.** A `pread` got `EIO` when another node shortened the file during it, in 2 of 25 truncations. `shortened-input-fails-no-reader` now holds, with 0 of 25.
 
-## The cure to build
+## The second design
 
-Hold the pages under a stored delegation, kept unlent between opens, so that only a recall or a fence ends it. The holder already gives back such a one at a recall. It needs a bound, and a release when idle.
-It would cost a commit for each file on each node, and a dead reader would hold up a writer for a lease. A read that a truncation overtakes must also give one state, and no error. Neither has been built.
+The pages are under a stored shared delegation, which lingers for a minute after the last close. So only a recall or a fence ends it, as for any map.
+
+| Question | Choice | What stood against the other |
+|---|---|---|
+| With [the guard](guard.md), may pages rest on a grant again? | No | It would cost no commit. But a frozen cgroup stops the guard too, and 4 s of that would then be enough for a stale map. Every recall of a shelf, and every election, would also drop the pages of open files. |
+| Which files pay two commits? | Those of 4 MiB or more at once, and others after 16 direct reads | A job's start would otherwise make 48,000 commits for files that each node reads once. |
+| When is it taken? | In the `open`, which waits 250 ms at most | Taken at the first load, a refusal would fail a read. The `open` can still choose direct I/O. |
+| When are unheard reads found? | During the recall, after a first drop of the pages | The first design looked after the change, when a truncation left nothing to do but fail the read. Now such a read loads the rest under the old delegation, and the writer waits for it. |
+| On which kernels do reads go unheard? | Those that splice cached pages unasked anyway, which a probe finds out | Elsewhere the steps of a `sendfile` would no longer be heard, and it could mix two writes. The first design missed that. |
+
+Before Linux 6.6 every reader already took a delegation, and gave it back at its close. There the gain is those two commits and the loads, and a read still begins with a request.
+
+On Linux 6.18 and later the mount has the kernel forget files that nobody has used for a second, and their pages go with them. An input is spared while its delegation lingers and its record is cached, so its deletion is not delayed.
+
+A read that stalls for 2 s without loading a page is still overtaken. If the file is then truncated, that read is short and other loads can give `EIO` until it returns, as [on older kernels](../../docs/races.md#reads).
 
 ## What was left
 
 - **A reader's `FLUSH`.** It is the only word of a close that ends `fcntl` locks: `fuse_setlk` drops `FL_CLOSE_POSIX`, and `RELEASE` names no owner and comes only at the last close. An open cannot know that no lock will follow, so `FOPEN_NOFLUSH` would keep locks too long.
-- **A first open.** A descriptor that is opened before its file's record is granted stays direct. So a texture that is opened once gains nothing, unless it lies in a shelf.
+- **Unheard reads on Linux 6.1 and 6.12.** On 6.1 a recall would also have to find the threads that sleep in a `sendfile` of the file, and note them in `longReads.steps`. On 6.12 a cached descriptor's splice never asks.
+- **One poll for each server.** A mount polls each partition in which it holds a delegation, so inputs can cost it 48 calls a second. The cache's polls already share calls.
+- **One look for many recalls.** After a long outage each open input has every thread of the machine looked at.
 - **Logs.** A follower of an input makes each append wait for a recall. So a file must have lain unwritten for 10 s, or have been put in place.
