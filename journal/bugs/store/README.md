@@ -28,6 +28,7 @@
 - [Status advised deleting files that had only moved](bug-status-advised-deleting-files-that-had-only-moved.md)
 - [`status` took slow servers for down](bug-status-took-slow-servers-for-down.md)
 - [The torture starved its own disks, and left servers that could not be killed](bug-the-torture-starved-its-own-disks.md)
+- [Two stalls of a second failed the checks](bug-two-short-stalls-failed-the-checks.md)
 - [Witnessing overloaded the disks that had made it necessary](bug-witnessing-overloaded-slow-disks.md)
 - [A copy on full disks dropped earlier writes](bug-a-copy-on-full-disks-dropped-earlier-writes.md)
 - [A failed draft kept its reservation](bug-a-failed-draft-kept-its-reservation.md)
