@@ -51,8 +51,7 @@ func (m *Mounts) Lately(device uint64) []string {
 func (m *Mounts) covered(device uint64) (covered []string) {
 	began := time.Now()
 	for _, table := range m.tables() {
-		text, _ := os.ReadFile(table) // its process may have ended
-		covered = append(covered, coveredPaths(string(text), device)...)
+		covered = append(covered, coveredPaths(table.text, device)...)
 	}
 	m.last.Store(&survey{covered, began.Add(100 * time.Since(began))})
 	return covered
@@ -62,13 +61,12 @@ func (m *Mounts) covered(device uint64) (covered []string) {
 func (m *Mounts) WayTo(device uint64, target string) (way string, found bool) {
 	const number, root, mountpoint = 2, 3, 4
 	for _, table := range m.tables() {
-		text, _ := os.ReadFile(table) // its process may have ended
-		for line := range strings.Lines(string(text)) {
+		for line := range strings.Lines(table.text) {
 			fields := strings.Split(line, " ")
 			if len(fields) <= mountpoint || fields[number] != deviceName(device) {
 				continue
 			}
-			top := path.Join(path.Dir(table), "root", unescape(fields[mountpoint]))
+			top := path.Join("/proc", table.pid, "root", unescape(fields[mountpoint]))
 			rest, beneath := strings.CutPrefix(target+"/", strings.TrimSuffix(unescape(fields[root]), "/")+"/")
 			if !beneath {
 				continue
@@ -84,8 +82,14 @@ func (m *Mounts) WayTo(device uint64, target string) (way string, found bool) {
 // WorkingDir returns a path that leads to the thread's working directory.
 func (t Thread) WorkingDir() string { return t.path("cwd") }
 
-// tables returns the path of one mount table for each namespace.
-func (m *Mounts) tables() (paths []string) {
+// A mountTable is the text of a process's mountinfo.
+type mountTable struct{ pid, text string }
+
+// tables returns one mount table for each namespace, that of this process first.
+//
+// What is remembered of a process only spares a look at it. One that has ended or moved speaks for
+// no namespace: others may still be in the one that it left, and the kernel soon gives its name to a new one.
+func (m *Mounts) tables() (tables []mountTable) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if time.Since(m.since) > namespaceLasts {
@@ -93,16 +97,18 @@ func (m *Mounts) tables() (paths []string) {
 	}
 	seen := map[string]bool{"": true}
 	for _, pid := range append([]string{"self"}, processes()...) {
-		namespace, known := m.namespaces[pid]
-		if !known {
-			namespace = namespaceOf(pid)
-			m.namespaces[pid] = namespace
+		if namespace, known := m.namespaces[pid]; known && seen[namespace] {
+			continue
 		}
-		if !seen[namespace] {
-			seen[namespace], paths = true, append(paths, "/proc/"+pid+"/mountinfo")
+		namespace := namespaceOf(pid)
+		if m.namespaces[pid] = namespace; seen[namespace] {
+			continue
+		}
+		if text, err := os.ReadFile("/proc/" + pid + "/mountinfo"); err == nil {
+			tables, seen[namespace] = append(tables, mountTable{pid, string(text)}), namespaceOf(pid) == namespace
 		}
 	}
-	return paths
+	return tables
 }
 
 // namespaceOf names a process's mount namespace. If it may not be traced, the ID of its first mount does, which no other namespace has.

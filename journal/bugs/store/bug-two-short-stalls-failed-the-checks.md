@@ -7,3 +7,8 @@ The fence's change had reached the gate just after its server handed the lead ov
 
 **`TestDelegatedCounterLosesNoStore…`** failed 1 run of 200: one mount had no turn between three elections. When the reply that carried a recall was lost, the next poll waited for further news, so the file lay idle for a tenth of a lease.
 A repeated poll is now answered at once. The mounts had 35 turns amid the faults, and now have 120. The unluckiest had fewer than ten in 143 runs of 200, and now in none of 300.
+
+## A cover that did not follow
+
+At `de8b12e8`, on a very busy machine, `TestWhatIsMountedOnAFileFollowsAnotherMountsRename` once read a file through its cover. It then passed 48 runs of 48, so the cause is from reading only.
+The mount read one process's table for each namespace, and chose that process by what it remembered for a second. One that had since ended or moved hid its old namespace, and any new one with the same number. The choice is now checked before and after the reading.
