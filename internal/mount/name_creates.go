@@ -17,7 +17,7 @@ import (
 
 // create makes a file. It opens one that has the name already only if the kernel may have no try left.
 func (fs *filesystem) create(r *request, name string, mode uint32, flags int, first bool) (*client.Handle, error) {
-	fs.noteAdmitted(r, false)
+	fs.noteAdmitted(r, created)
 	maker := r.caller
 	maker.OnlyAdds = true
 	for {
@@ -28,6 +28,7 @@ func (fs *filesystem) create(r *request, name string, mode uint32, flags int, fi
 		if flags&syscall.O_EXCL != 0 || !errors.Is(err, syscall.EEXIST) {
 			return handle, err
 		}
+		fs.noteAdmitted(r, foundTaken)
 		switch found, err := fs.walkAndKeep(r, name); {
 		case errors.Is(err, syscall.ENOENT) && time.Since(r.ctx.began) > fs.client.Patience():
 			return nil, paddock.ErrUnavailable

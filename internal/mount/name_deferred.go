@@ -15,9 +15,10 @@ import (
 )
 
 // The kernel looks a name up before it changes it, and the server looks again in the change's transaction. In a directory
-// that other nodes write too, the first would be a call of its own. For four look-ups it can be left to the second:
+// that other nodes write too, the first would be a call of its own. For these look-ups it can be left to the second:
 //
 //	open with O_EXCL   The name is said to be missing. If it is not, the create gives EEXIST.
+//	open with O_CREAT  The same, if it is for writing. If the name is taken, the kernel is made to look again, and that process's later opens there ask.
 //	rename's target    It is said to be missing. The server replaces it, or refuses to.
 //	rename's source    It is said to be the file that the kernel has. If it is not, the server gives ENOENT, or ESTALE, which has the kernel look again.
 //	unlink             A file is made up. If the name is missing or a directory's, the server says so.
@@ -29,14 +30,28 @@ import (
 // An admitted is a process that the kernel has let create, or unlink, in a directory.
 type admitted struct {
 	process proc.Thread
-	dir     paddock.Inode
-	unlinks bool
+	// sealed tells the process from what it may be after entering a sandbox.
+	sealed bool
+	dir    paddock.Inode
+	did    deed
+}
+
+type deed int
+
+const (
+	created deed = iota
+	unlinked
+	foundTaken // a name that it was to create or open
+)
+
+func admissionOf(r *request, did deed) admitted {
+	return admitted{r.asker().Process(), r.asker().HasNoNewPrivileges(), r.inode, did}
 }
 
 // noteAdmitted is for a request to create or unlink a file.
-func (fs *filesystem) noteAdmitted(r *request, unlinks bool) {
+func (fs *filesystem) noteAdmitted(r *request, did deed) {
 	if !fs.client.Holds(r.inode) {
-		fs.retries.admitted.Add(admitted{r.asker().Process(), r.inode, unlinks}, struct{}{})
+		fs.retries.admitted.Add(admissionOf(r, did), struct{}{})
 	}
 }
 
@@ -53,7 +68,11 @@ func (fs *filesystem) deferLookUp(r *request, in *fuse.InHeader, at dentry.Place
 		return fs.deferSource(r, &dir, at, had, out), nil
 	}
 	purpose, source := r.asker().PurposeOf(at.Name)
-	if purpose == proc.Unknown || !fs.willBeAsked(r, &dir, purpose == proc.ToUnlink) {
+	did := created
+	if purpose == proc.ToUnlink {
+		did = unlinked
+	}
+	if purpose == proc.Unknown || !fs.willBeAsked(r, &dir, did) || purpose == proc.ToCreateOrOpen && fs.retries.admitted.Contains(admissionOf(r, foundTaken)) {
 		return false, nil
 	}
 	switch purpose {
@@ -70,8 +89,8 @@ func (fs *filesystem) deferLookUp(r *request, in *fuse.InHeader, at dentry.Place
 }
 
 // willBeAsked reports whether the kernel will let the caller's change through. A refusal would hide EEXIST or ENOENT.
-func (fs *filesystem) willBeAsked(r *request, dir *api.Attr, unlinks bool) bool {
-	return fs.retries.admitted.Contains(admitted{r.asker().Process(), r.inode, unlinks}) && fs.client.May(r.caller, dir, access.Write|access.Execute) == nil
+func (fs *filesystem) willBeAsked(r *request, dir *api.Attr, did deed) bool {
+	return fs.retries.admitted.Contains(admissionOf(r, did)) && fs.client.May(r.caller, dir, access.Write|access.Execute) == nil
 }
 
 // deferSource is deferLookUp for a name at which the kernel has a file.
@@ -86,7 +105,7 @@ func (fs *filesystem) deferSource(r *request, dir *api.Attr, at dentry.Place, ha
 	}
 	name, renames := r.asker().RenamesWithin(at.Name)
 	target := dentry.Place{Parent: at.Parent, Name: name}
-	if !renames || fs.nodes.At(target).ID != 0 || fs.nodes.LinkAt(target).File != 0 || !fs.willBeAsked(r, dir, false) {
+	if !renames || fs.nodes.At(target).ID != 0 || fs.nodes.LinkAt(target).File != 0 || !fs.willBeAsked(r, dir, created) {
 		return false
 	}
 	fs.trails.Follow(r.thread(), dentry.Sighting{At: at, Name: schema.Link{Dir: r.inode, Name: at.Name}, Inode: had, Kind: syscall.S_IFREG, When: r.ctx.began, Unchecked: true})

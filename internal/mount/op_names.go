@@ -232,7 +232,7 @@ func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if fs.permits.grantRemoval(r.inode, name) {
 		return r.end(errPermitted)
 	}
-	fs.noteAdmitted(&r, true)
+	fs.noteAdmitted(&r, unlinked)
 	err := fs.client.Unlink(r.ctx, r.caller, r.inode, name)
 	if err == nil {
 		fs.nodes.PutLink(dentry.HardLink{}, dentry.Place{Parent: in.NodeId, Name: name})

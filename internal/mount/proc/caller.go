@@ -170,3 +170,6 @@ func (c *Caller) ServesRing() bool {
 
 // IsReplaceable reports whether the caller is the first of several threads. If another calls execve(2), that takes over its number, and so hides its death.
 func (c *Caller) IsReplaceable() bool { return c.Process() == c.Thread && c.field("Threads") != "1" }
+
+// HasNoNewPrivileges reports whether the caller has set the flag that an unprivileged sandbox needs.
+func (c *Caller) HasNoNewPrivileges() bool { return c.field("NoNewPrivs") == "1" }

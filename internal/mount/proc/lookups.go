@@ -16,6 +16,7 @@ type Purpose int
 const (
 	Unknown Purpose = iota // or any other
 	ToCreateExclusively
+	ToCreateOrOpen // for writing
 	ToUnlink
 	ToBeReplaced
 )
@@ -36,6 +37,10 @@ func (c *Caller) PurposeOf(name string) (_ Purpose, source string) {
 	case call.Number == unix.SYS_OPENAT && call.Args[2]&(unix.O_CREAT|unix.O_EXCL) == unix.O_CREAT|unix.O_EXCL:
 		if c.Stack().looksUpFor("fuse_atomic_open") {
 			return ToCreateExclusively, ""
+		}
+	case call.Number == unix.SYS_OPENAT && call.Args[2]&(unix.O_CREAT|unix.O_DIRECTORY) == unix.O_CREAT && call.Args[2]&unix.O_ACCMODE != unix.O_RDONLY:
+		if c.Stack().looksUpFor("fuse_atomic_open") {
+			return ToCreateOrOpen, ""
 		}
 	case call.Number == unix.SYS_UNLINKAT && uint32(call.Args[2]) == 0:
 		if c.Thread.endsIn(call.Args[1]) == name && c.Stack().looksUpFor("_unlink") {
