@@ -1,0 +1,50 @@
+# What would have wrecked the whole farm
+
+[Twenty machines](../runs/small-farm.md) left three faults and one riddle. Figures are single runs on four cores of a busy machine unless they say otherwise.
+
+## Writes stood for 78 s after a power cut
+
+**The guess was wrong.** Nothing was being read at `--rebuild-rate`. A restarted block server stands in until the ends of its lent arenas have been compared with what was published, and no arena is placed on stand-ins alone.
+After a power cut all of them stand in. With 110 clients, 20 partitions and a line of logging, the comparison showed three faults that fed each other:
+
+1. Every probe of the server began a comparison of its own, and every writer's seal probes. Each one that failed was then repeated for good. Over 40 ran at once.
+2. Each had 3 s for all its arenas, and began again from the first.
+3. Each arena cost three calls to every partition: two scans and a validation.
+
+Here the herd dissolved after 7 s. We infer that on the farm, with round trips of 2 ms, no attempt fitted in 3 s until the load had ended; its logs cannot say. The cost is mounts times partitions times mounts.
+
+Now one comparison serves each run of a server, it keeps its progress, and one call asks a partition about 32 arenas. A tenure's end uses that call too.
+`TestWritesGoOnAfterAPowerCutHoweverManyArenasWereLent` has 400 arenas behind a slow link: the old code never lends an arena again. The three changes were not measured apart.
+The case `writes-go-on-after-a-power-cut` holds for both on loopback (13 s before and 10 s after, with 300 clients and nine servers on four cores), so only the Go test guards the cure.
+
+The leader now logs why writes wait, every 10 s, why a comparison cannot end, and that a disk is an older copy.
+
+## Metadata disks filled after a bulk load
+
+We blamed the log. At a quarter of the scale (5 million files, disks and `--memory` of 2 GiB, 20 partitions) it was the lesser part. In MiB, on one server:
+
+| | Log, most | Log, at rest | State, most | State, at rest | Fullest of three disks |
+|---|---|---|---|---|---|
+| Before | 364 | 282 | 778 | 366 | 1,059 |
+| Now, sampled a third as often, and loaded more slowly | 228 | 152 | 625 | not reached | 777 |
+
+- The comparison of replicas hashed through one iterator, at an eighth of a processor. An iterator keeps every table of its moment, of all partitions, while compactions write them again. It now reads a snapshot, with an iterator for each slice.
+- A replica kept its whole allowance of log for good. It now drops what every member holds and its own state has flushed. The allowance, which is at most a sixteenth of the disk, is used only while a member is away.
+
+The state still takes well over its final 73 bytes a file until the compactions of a load have ended. **Plan for twice that, within half of the disk:** 25 million files for each set of 8 GiB machines, or twelve sets for 300 million.
+
+## Elections under overload
+
+`overload-holds-no-election` failed in two ways. No bisection was needed once each hand-over logged its reason. Notes that count as stalls played no part in the runs that we saw.
+
+- **The balancer.** The server with two leads waited 18 ms for the one core, called itself slow, gave both away and took them back: four elections. The busiest server is excused, but only if it uses a quarter more than the others.
+  In other runs it used 0.26 to 0.39 of the core against their 0.20 to 0.25, which straddles that line. Among servers of one machine any lead now excuses it. On separate machines the rule is unchanged.
+- **The unexplained error** was `ESTALE` from the open of an input that is replaced every 2 s. An unlinked inode can be opened for a second more, and an `Open` can wait longer than that in the fair queue, twice running.
+  Inodes are now closed only after the calls that had queued by then. That is a reading of one failure. A mount that is itself starved for a second, twice in a row, can still get the error.
+
+## One directory: what is in series
+
+The farm's metrics answer it. A mount's requests added up to 58 ms a file, and each of its four writers made one in 111 ms. The rest was spent in the kernel, which holds a directory's lock across a create.
+A create took 26 ms, so each mount made 38 files a second however many writers it had, and 110 mounts made about 4,000. No call queued on the leader, and its commits took 15 ms, on a machine that lost 17% of its time to its host.
+
+So 500 mounts reach 20,000 a second only if a create takes under 25 ms at that rate, and more writers on a mount only add waiting. `compare/farm` runs this load with one.
