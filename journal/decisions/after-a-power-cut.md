@@ -42,6 +42,8 @@ The state still takes well over its final 73 bytes a file until the compactions 
 - **The unexplained error** was `ESTALE` from the open of an input that is replaced every 2 s. An unlinked inode can be opened for a second more, and an `Open` can wait longer than that in the fair queue, twice running.
   Inodes are now closed only after the calls that had queued by then. That is a reading of one failure. A mount that is itself starved for a second, twice in a row, can still get the error.
 
+With both changes the case held in six runs of six. Before them it failed in two of four.
+
 ## One directory: what is in series
 
 The farm's metrics answer it. A mount's requests added up to 58 ms a file, and each of its four writers made one in 111 ms. The rest was spent in the kernel, which holds a directory's lock across a create.
