@@ -46,6 +46,7 @@
 //	perm_acls.go        it keeps no ACL beyond a grant
 //	perm_modes.go       it has taken in a changed mode before it judges a call
 //	name_deferred.go    a look-up before an exclusive create, an unlink or a rename is left to that change
+//	name_found.go       the attributes that a look-up has fetched serve the rest of its system call
 //	name_creates.go     a create that finds its name taken leaves the checks to it
 //	name_busy.go        a check of a busy directory's permissions needs no server
 //	name_steps.go       lends the attributes of still directories, and stands in for the steps that are then not heard

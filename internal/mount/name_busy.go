@@ -19,7 +19,7 @@ func (fs *filesystem) statDir(r *request) (client.Answer, error) {
 		fs.client.NoteCheck(r.inode)
 		return client.Answer{Attr: record, Partial: true}, nil
 	}
-	return fs.client.Stat(r.ctx, r.inode)
+	return fs.statUnlessJustFound(r)
 }
 
 // onlyChecks reports whether a request for a directory's attributes, or for an ACL, is for a check of permissions.

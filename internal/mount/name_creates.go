@@ -56,7 +56,7 @@ func (fs *filesystem) statUnlessJustCreated(r *request) (client.Answer, error) {
 			return client.Answer{Attr: attr}, nil
 		}
 	}
-	return fs.client.Stat(r.ctx, r.inode)
+	return fs.statUnlessJustFound(r)
 }
 
 // outlastCreate passes on the outcome of a stat, unless that ends a create and finds its file freed, as it can after a fence.

@@ -49,6 +49,8 @@ type retries struct {
 	made *lru.Cache[proc.Thread, paddock.Inode]
 	// admitted is for name_deferred.go.
 	admitted *lru.Cache[admitted, struct{}]
+	// findings is for name_found.go.
+	findings *lru.Cache[proc.Thread, finding]
 }
 
 type retry struct {
@@ -62,7 +64,8 @@ func newRetries() retries {
 	emptying, _ := lru.New[proc.Thread, schema.Link](watchedRetries)
 	made, _ := lru.New[proc.Thread, paddock.Inode](watchedRetries)
 	changers, _ := lru.New[admitted, struct{}](watchedRetries)
-	return retries{threads, emptying, made, changers}
+	findings, _ := lru.New[proc.Thread, finding](watchedRetries)
+	return retries{threads, emptying, made, changers, findings}
 }
 
 // spend is for a thread that is given ESTALE.

@@ -56,6 +56,7 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	hadLink := fs.nodes.LinkAt(at)
 	answer, err := fs.find(&r, name)
+	fs.noteFinding(&r, &answer)
 	if p := fs.pins.crossed(at, fs.pickedAfter(&r, at)); p != nil {
 		fs.trails.Leave(r.thread())
 		return r.end(fs.spareCrossed(p, at, &answer.Attr, out))

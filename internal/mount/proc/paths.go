@@ -113,3 +113,20 @@ func (t Thread) readPath(address uint64) (string, bool) {
 	}
 	return "", false
 }
+
+// A PathCall is an open, a stat or an access, with its path.
+type PathCall struct {
+	call Call
+	path string
+}
+
+// PathCall reports false of any other call.
+func (c *Caller) PathCall() (_ PathCall, ok bool) {
+	call := c.Call()
+	switch call.Number {
+	case unix.SYS_OPENAT, unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2:
+		path, ok := c.Thread.readPath(call.Args[1])
+		return PathCall{call, path}, ok
+	}
+	return PathCall{}, false
+}
