@@ -12,6 +12,10 @@ const (
 
 	// Protocol numbers all that nodes send each other. It is in every frame, and a peer that sends another is refused.
 	Protocol = 6
+
+	// Level numbers what has been added to this format and this protocol. Nodes of different levels work together,
+	// and keep to the one that is in force until "paddock upgrade finish" raises it.
+	Level = 1
 )
 
 // CheckFormat says why a disk of that format cannot be opened, if it cannot.

@@ -32,6 +32,7 @@ func newRootCommand() *cobra.Command {
 		newFormatCommand(),
 		newMountCommand(),
 		newCredentialCommand(),
+		newUpgradeCommand(),
 	)
 	addGroup(root, "Looking and mending:",
 		newStatusCommand(),

@@ -161,7 +161,7 @@ func (s *server) prepare(calls *wire.Server) {
 	calls.Admit = s.admit
 	traffic.Serve(calls)
 	api.GetBuild.Handle(calls, func(context.Context, *wire.Empty) (*api.BuildReply, error) {
-		return &api.BuildReply{Build: paddock.Build()}, nil
+		return &api.BuildReply{Build: paddock.Build(), Level: paddock.Level}, nil
 	})
 	complaints := rate.Sometimes{First: 5, Interval: 10 * time.Second}
 	calls.Incompatible = func(peer wire.Peer, why error) {

@@ -21,7 +21,7 @@ func (c *console) askVersions(ctx context.Context, s *status) {
 		if server := &s.Servers[i]; server.Up {
 			group.Go(func() {
 				if reply, err := api.GetBuild.Call(ctx, c.pool.To(server.Addr), &wire.Empty{}); err == nil {
-					server.Version = reply.Build
+					server.Version, server.Level = reply.Build, reply.Level
 				}
 			})
 		}

@@ -103,6 +103,7 @@ type serverStatus struct {
 	Role       string `json:"role"`
 	Addr       string `json:"addr"`
 	Version    string `json:"version,omitempty"`
+	Level      int    `json:"level,omitempty"`
 	Up         bool   `json:"up"`
 	CatchingUp bool   `json:"catching_up"`
 	Draining   bool   `json:"draining"`

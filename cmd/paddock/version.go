@@ -14,6 +14,7 @@ type version struct {
 	Version  string `json:"version"`
 	Format   int    `json:"format"`
 	Protocol int    `json:"protocol"`
+	Level    int    `json:"level"`
 	Go       string `json:"go"`
 }
 
@@ -22,13 +23,13 @@ func newVersionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "version",
 		Short:   "Print this program's version",
-		Long:    `Version prints this program's version, and the numbers of its format and its protocol. "paddock status" has each node's version.`,
+		Long:    `Version prints this program's version, and the numbers of its format, protocol and level. "paddock status" has each node's version.`,
 		Example: "  paddock version --json",
 		Args:    cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			v := version{paddock.Build(), paddock.Format, paddock.Protocol, runtime.Version()}
+			v := version{paddock.Build(), paddock.Format, paddock.Protocol, paddock.Level, runtime.Version()}
 			return output.print(v, func(w io.Writer) {
-				fmt.Fprintf(w, "paddock %s (format %d, protocol %d, %s)\n", v.Version, v.Format, v.Protocol, v.Go)
+				fmt.Fprintf(w, "paddock %s (format %d, protocol %d, level %d, %s)\n", v.Version, v.Format, v.Protocol, v.Level, v.Go)
 			})
 		},
 	}

@@ -11,5 +11,8 @@ import (
 // GetBuild asks any server which program it runs.
 var GetBuild = wire.Method[wire.Empty, BuildReply]{ID: 1900, Name: "server.GetBuild", Roles: paddock.RoleAdmin}
 
-// A BuildReply has the server's paddock.Build.
-type BuildReply struct{ Build string }
+// A BuildReply has the server's paddock.Build and paddock.Level.
+type BuildReply struct {
+	Build string
+	Level int
+}

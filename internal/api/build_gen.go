@@ -9,9 +9,10 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z BuildReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Build)
+	o = msgp.AppendInt(o, z.Level)
 	return
 }
 
@@ -32,6 +33,14 @@ func (z *BuildReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Level, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Level")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -46,6 +55,6 @@ func (z *BuildReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z BuildReply) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Build)
+	s = 1 + msgp.StringPrefixSize + len(z.Build) + msgp.IntSize
 	return
 }

@@ -52,8 +52,9 @@ type JoinRequest struct {
 	Fence   FenceNumber
 	// RoundTrip is how long it took to find the leader. It stands for that of a RenewRequest until there is one.
 	RoundTrip time.Duration
-	// Build is the paddock.Build of the program that joins.
+	// Build and Level are the paddock.Build and the paddock.Level of the program that joins.
 	Build string
+	Level int
 }
 
 // A FenceNumber rises whenever an administrator fences a mount's name. An order to rejoin quotes one, so that a later fence overrules it.

@@ -1020,8 +1020,8 @@ func (z *JoinReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o, err = z.Purpose.MarshalMsg(o)
@@ -1042,6 +1042,7 @@ func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Fence))
 	o = msgp.AppendDuration(o, z.RoundTrip)
 	o = msgp.AppendString(o, z.Build)
+	o = msgp.AppendInt(o, z.Level)
 	return
 }
 
@@ -1122,6 +1123,14 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Level, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Level")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1136,7 +1145,7 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *JoinRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + z.Purpose.Msgsize() + z.Displaces.Msgsize() + z.Follows.Msgsize() + msgp.Uint64Size + msgp.DurationSize + msgp.StringPrefixSize + len(z.Build)
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + z.Purpose.Msgsize() + z.Displaces.Msgsize() + z.Follows.Msgsize() + msgp.Uint64Size + msgp.DurationSize + msgp.StringPrefixSize + len(z.Build) + msgp.IntSize
 	return
 }
 

@@ -126,6 +126,8 @@ type RegisterRequest struct {
 	Origin uint64
 	// DomainGiven is as in schema.BlockServer.
 	DomainGiven bool
+	// Level is the program's paddock.Level. The leader answers ErrVersion if that is below the one in force.
+	Level int
 }
 
 // A Description is a server's account of itself.

@@ -205,10 +205,10 @@ func (s *server) handlers(network wire.Network) *wire.Server {
 }
 
 // register tells the control partition that the server exists. From then on its leader does the asking.
-// It fails only if the disk has another filesystem's arenas, which that leader's orders would destroy, or if its name is taken.
+// It fails only if the disk has another filesystem's arenas, which that leader's orders would destroy, if its name is taken, or if its program is too old.
 func (s *server) register(ctx context.Context, config Config, router *route.Router) error {
 	request := &RegisterRequest{Name: config.Name, Addr: config.Addr, Domain: cmp.Or(config.Domain, config.Name), Disk: s.volume.diskID}
-	request.DomainGiven = config.Domain != ""
+	request.DomainGiven, request.Level = config.Domain != "", paddock.Level
 	for {
 		attempt, cancel := context.WithTimeout(ctx, registerPause)
 		request.Origin = uint64(s.witness.Founding())
@@ -221,6 +221,10 @@ func (s *server) register(ctx context.Context, config Config, router *route.Rout
 		if errors.Is(err, syscall.EEXIST) {
 			cancel()
 			return fmt.Errorf("%s cannot join, so stop the other, or give this one a name of its own: %w", config.Name, err)
+		}
+		if errors.Is(err, paddock.ErrVersion) {
+			cancel()
+			return err
 		}
 		if err == nil {
 			err = s.witness.Join(attempt, router)

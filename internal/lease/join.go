@@ -26,7 +26,7 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 		return nil, fmt.Errorf("%s has too many mounts: %w", peer.Name, syscall.EUSERS)
 	}
 	record := &schema.Epoch{Name: request.Name, Build: request.Build, Holder: peer.Name, Purpose: request.Purpose, Nonce: request.Nonce, LeaseNanoseconds: int64(t.Length),
-		Follows: request.Follows}
+		Follows: request.Follows, Level: request.Level}
 	epoch, displaced, err := t.admitInTurn(ctx, record, request.Fence)
 	for err == nil && epoch == 0 {
 		// Until its fence is recorded, the earlier mount could undo what the new one does.
@@ -89,6 +89,9 @@ func keepsName(latest *schema.Epoch, nonce uint64) bool {
 // admit stores a new epoch, and returns it with those that must end to make way for it.
 // A mount gets none while the last epoch of its name is not fenced: only that one is returned.
 func admit(tx kv.Tx, record *schema.Epoch, quoted api.FenceNumber) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
+	if err := schema.AdmitLevel(tx, record.Level); err != nil {
+		return 0, nil, err
+	}
 	latestKey := schema.LatestEpochKey(record.Holder, record.Name)
 	latest := paddock.Epoch(kv.Counter(tx.Get(latestKey)))
 	switch old := schema.GetEpoch(tx, latest); {

@@ -92,7 +92,7 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	// The nonce is not drawn from a seed, which a restarted process might repeat.
 	var nonce [8]byte
 	rand.Read(nonce[:])
-	join := &api.JoinRequest{Name: request.Name, Build: paddock.Build(), Purpose: request.Purpose, Nonce: binary.LittleEndian.Uint64(nonce[:])}
+	join := &api.JoinRequest{Name: request.Name, Build: paddock.Build(), Level: paddock.Level, Purpose: request.Purpose, Nonce: binary.LittleEndian.Uint64(nonce[:])}
 	if last := request.Follows; last != nil {
 		// The nonce tells the servers which epochs of the name are this process's own.
 		join.Nonce, join.Follows, join.Fence = last.nonce, last.Epoch(), request.Fence

@@ -11,10 +11,12 @@ package meta
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"runtime"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +37,7 @@ import (
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
 	"github.com/paddockfs/paddock/internal/meta/snapshot"
 	"github.com/paddockfs/paddock/internal/meta/traffic"
+	"github.com/paddockfs/paddock/internal/meta/upgrade"
 	"github.com/paddockfs/paddock/internal/meta/usage"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
@@ -84,7 +87,7 @@ type Config struct {
 	Opened func(*store.Store)
 }
 
-// Run serves until ctx ends or the disk fails.
+// Run serves until ctx ends, the disk fails, or the program is found to be too old.
 func Run(ctx context.Context, cfg Config) error {
 	listener, err := cfg.Network.Listen(cfg.Addr)
 	if err != nil {
@@ -95,11 +98,14 @@ func Run(ctx context.Context, cfg Config) error {
 	defer pool.Close()
 	grantor := grant.NewGrantor(server, grant.Window(cfg.Lease))
 	lookout := reclaim.NewLookout(grantor)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	guard := upgrade.Guard(stop)
 	s, err := store.Open(ctx, store.Config{
 		Name: cfg.Name, Addr: cfg.Addr, Filesystem: cfg.Filesystem, Founders: cfg.Founders, Partitions: cfg.Partitions, Replicas: cfg.Replicas, ReplicasGrow: cfg.ReplicasGrow, Sets: cfg.Sets,
 		Pool: pool, Server: server, FS: cfg.FS, Dir: cfg.Dir, Seed: cfg.Seed, MemoryBytes: cfg.MemoryBytes, ChunkBytes: cfg.ChunkBytes,
 		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers, NearBlockServers: cfg.NearBlockServers,
-		Grace: cfg.Grace, Gate: lookout, Wrap: history.Keeping, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
+		Grace: cfg.Grace, Gate: lookout, Wrap: history.Keeping, MayLead: guard.MayLead, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
 		Peers: cfg.Peers, HighWater: cfg.HighWater, NoteHighWater: cfg.NoteHighWater, LastWrite: cfg.LastWrite, Salvaged: salvaged, MigrateRow: schema.Migrate, DomainOf: cfg.DomainOf,
 		ShowsChange: func(key []byte) bool { return schema.TableOf(kv.Key(key)) == schema.Receipts },
 	})
@@ -112,6 +118,7 @@ func Run(ctx context.Context, cfg Config) error {
 	reclaim.Start(reclaim.Config{Store: s, Lookout: lookout, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	check.Start(check.Config{Store: s, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
 	populate.Serve(server, s)
+	upgrade.Serve(server, s)
 	// These are the bulk of a farm's load.
 	limits := wire.Limits{Least: 2 * runtime.GOMAXPROCS(0), Each: 4, Most: math.MaxInt32, Span: 50 * time.Millisecond}
 	server.Ration(limits, api.Lookup.ID, api.GetAttr.ID, api.Open.ID, api.Extents.ID, api.List.ID, api.GetXattr.ID, grant.Fetch.ID, grant.FetchShelf.ID, grant.Hold.ID,
@@ -123,15 +130,15 @@ func Run(ctx context.Context, cfg Config) error {
 		cfg.Prepare(server)
 	}
 
-	ctx, stop := context.WithCancel(ctx)
-	served := make(chan struct{})
-	go func() {
-		defer close(served)
-		server.Serve(ctx, listener)
-	}()
+	var running sync.WaitGroup
+	running.Go(func() { server.Serve(ctx, listener) })
+	running.Go(func() { guard.Ask(ctx, s) })
 	err = s.Run(ctx)
-	stop()
-	<-served
+	stop(nil)
+	running.Wait()
+	if cause := context.Cause(ctx); errors.Is(cause, paddock.ErrVersion) {
+		return cause
+	}
 	return err
 }
 

@@ -169,6 +169,9 @@ func (s *Store) lead(term *host.Term) {
 	if !wait.For(l.ctx, host.Interregnum) {
 		return
 	}
+	if may := s.config.MayLead; may != nil && may(term.Partition, l.load) != nil {
+		return
+	}
 	if err := errors.Join(l.resumePrepared(), l.resumeDecided()); err != nil {
 		if !paddock.Transient(err) {
 			term.Disk.Fail(err)

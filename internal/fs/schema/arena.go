@@ -85,6 +85,8 @@ type BlockServer struct {
 	Suspect bool
 	// JudgedDomain is the failure domain by which its arenas were last judged.
 	JudgedDomain string
+	// Level is the paddock.Level of the program that last registered.
+	Level int
 }
 
 // A ServerState is what the operator wants of a block server.

@@ -78,4 +78,6 @@ type Epoch struct {
 	Follows paddock.Epoch
 	// Build names the program that took it, for operators.
 	Build string
+	// Level is that program's paddock.Level.
+	Level int
 }

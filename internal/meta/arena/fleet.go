@@ -123,8 +123,9 @@ func (t *term) register(ctx context.Context, request *block.RegisterRequest) (*w
 			record = &schema.BlockServer{Disk: request.Disk, Owed: true}
 		}
 		record.Addr, record.Domain, record.DomainGiven = request.Addr, request.Domain, request.DomainGiven
+		record.Level = request.Level
 		schema.Put(tx, schema.BlockServerKey(request.Name), record)
-		return nil
+		return schema.AdmitLevel(tx, request.Level)
 	})
 	if err == nil {
 		err = t.reload(ctx)

@@ -1,0 +1,27 @@
+package schema
+
+import (
+	"fmt"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/kv"
+)
+
+// Level is the counter, in every partition, of the paddock.Level that is in force. It only rises, and in all partitions at once.
+const Level Counter = "level"
+
+// LevelIn returns the level that a stored value stands for. It is 1 until an upgrade has been finished.
+func LevelIn(value []byte) int { return int(max(kv.Counter(value), 1)) }
+
+// CheckLevel refuses a program that is older than the level in force. One that is newer is admitted, and keeps to that level.
+func CheckLevel(program, inForce int) error {
+	if max(program, 1) < inForce {
+		return fmt.Errorf("%w: the filesystem has been upgraded to level %d, and this program has level %d; install the newer one", paddock.ErrVersion, inForce, program)
+	}
+	return nil
+}
+
+// AdmitLevel is CheckLevel for a transaction that lists a node, and so cannot commit beside one that raises the level.
+func AdmitLevel(tx kv.Tx, program int) error {
+	return CheckLevel(program, LevelIn(tx.Get(Level.Key(paddock.Control))))
+}
