@@ -176,6 +176,65 @@ func TestDeletingASnapshotGivesFullDisksRoom(t *testing.T) {
 	})
 }
 
+func TestSnapshotsAreTakenAndDeletedWhileAMetadataDiskIsFull(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "frame")
+		defer c.Metas[0].Fill()()
+		time.Sleep(5 * time.Second)
+		c.takeSnapshot("full")
+		c.Must(a.Unlink("frame"))
+		time.Sleep(toBeFreed)
+		c.expectPast("full", "frame", contentOf("frame"))
+		c.DeleteSnapshots()
+		c.AwaitEmptyDisks()
+	})
+}
+
+func TestARestoreBringsBackTheSnapshotsOfItsBackupAndPausesTheSchedule(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, _ *Mount) {
+		c.publish(a, "frame")
+		_, err := control(c, snapshot.SetSchedule, &schema.SnapshotSchedule{Every: time.Minute, Keep: 1})
+		c.Must(err)
+		c.Await("the schedule has taken one", time.Minute, func() bool { return len(c.snapshots().Snapshots) == 1 })
+		name := c.snapshots().Snapshots[0].Name
+		c.Must(a.Unlink("frame"))
+		time.Sleep(toBeFreed)
+		open, err := c.BeginBackup()
+		c.Must(err)
+		c.RestoreBackup(c.CopyBackup(open, func() {
+			c.Await("it has expired", 2*time.Minute, func() bool { return c.snapshots().Snapshots[0].Name != name })
+			time.Sleep(toBeFreed)
+		}))
+		c.remountAll()
+		time.Sleep(2 * time.Minute)
+		if listing := c.snapshots(); !listing.Schedule.Paused || len(listing.Snapshots) != 1 {
+			t.Errorf("the list is %+v", listing)
+		}
+		c.expectPast(name, "frame", contentOf("frame"))
+		c.removeEverythingAndSnapshots()
+	})
+}
+
+func TestAWriteReplacesAVeryFragmentedRangeThatASnapshotHas(t *testing.T) {
+	shape := Usual()
+	shape.MetaDiskBytes = 100 << 30
+	scenario(t, shape, func(c *Cluster, a, _ *Mount) {
+		const extents = 14_000 // one transaction drops so many, but not with their history
+		f, err := a.Open("table", os.O_WRONLY|os.O_CREATE)
+		c.Must(err)
+		old := make([]byte, 2*extents)
+		for at := 1; at < len(old); at += 2 {
+			old[at] = 'x'
+			c.Must(f.Write(old[at:at+1], int64(at)))
+		}
+		c.Must(f.Close())
+		c.takeSnapshot("before")
+		c.overwrite("table", noiseOf("table", len(old)), 0)
+		c.expectBytes(a, "table", noiseOf("table", len(old)))
+		c.expectPast("before", "table", old)
+	})
+}
+
 func TestAFileWithTheMostAttributesIsFreedBeneathASnapshot(t *testing.T) {
 	shape := Usual()
 	shape.MetaDiskBytes = 100 << 30
