@@ -20,6 +20,7 @@ func newPopulateCommand() *cobra.Command {
 		output    output
 		files     int64
 		realistic bool
+		strand    bool
 	)
 	command := &cobra.Command{
 		Use:   "populate --dir DIR --files N",
@@ -28,7 +29,8 @@ func newPopulateCommand() *cobra.Command {
 It needs no mount. If it is cut short, run it again with the same number to finish.
 
 With --realistic the files have a studio's sizes, 5 MB on average. Their bytes are holes in the block servers'
-sparse files, so they take no room until a rebuild, a drain or a repack copies them. Use it only for benchmarks.`,
+sparse files, so they take no room until a rebuild, a drain or a repack copies them. Use it only for benchmarks.
+With --strand such files are stored and never published, as by writers that die. 200,000 of them make a terabyte of orphans.`,
 		Example: "  paddock bench populate --dir /tmp/farm --files 3000000",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -41,7 +43,9 @@ sparse files, so they take no room until a rebuild, a drain or a repack copies t
 			}
 			defer console.close()
 			form := populate.Tiny
-			if realistic {
+			if strand {
+				form = populate.Stranded
+			} else if realistic {
 				form = populate.Realistic
 			}
 			var made atomic.Int64
@@ -65,6 +69,7 @@ sparse files, so they take no room until a rebuild, a drain or a repack copies t
 	output.addFlags(command)
 	command.Flags().Int64Var(&files, "files", 0, "how many files to make")
 	command.Flags().BoolVar(&realistic, "realistic", false, "give the files a studio's sizes, extents and arenas")
+	command.Flags().BoolVar(&strand, "strand", false, "store the bytes of realistic files, and publish none")
 	return command
 }
 

@@ -56,7 +56,9 @@ func (l *loader) realisticSequence(ctx context.Context, dir paddock.Inode, shots
 		if err := b.store(ctx, request); err != nil {
 			return err
 		}
-		if err := l.plant(ctx, request); err != nil {
+		if l.form == Stranded {
+			l.made.Add(int64(s.Files))
+		} else if err := l.plant(ctx, request); err != nil {
 			return err
 		}
 	}

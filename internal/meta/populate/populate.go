@@ -50,6 +50,8 @@ const (
 	Tiny Form = iota
 	// Realistic files have a studio's sizes, 5 MB on average, and so its numbers of extents and arenas. They hold zeros, which take no room.
 	Realistic
+	// Stranded files are Realistic ones that are stored and never published, so their bytes become orphans.
+	Stranded
 )
 
 // Run makes the files, and counts them in made as it goes.
@@ -110,7 +112,7 @@ func (l *loader) sequence(ctx context.Context, dir paddock.Inode, firstShot, fil
 	for n := firstShot; n < firstShot+shotsPerSequence && n*filesPerShot < files; n++ {
 		shots = append(shots, shot{Number: uint64(n), Files: int(min(files-n*filesPerShot, filesPerShot))})
 	}
-	if l.form == Realistic {
+	if l.form != Tiny {
 		return l.realisticSequence(ctx, dir, shots)
 	}
 	for _, s := range shots {
