@@ -2,6 +2,20 @@ package block
 
 import "time"
 
+// A chunkSet says, by number, which chunks are in it. It ends with its last.
+type chunkSet []bool
+
+func (s chunkSet) has(k chunk) bool { return int(k) < len(s) && s[k] }
+
+func (s *chunkSet) add(chunks ...chunk) {
+	for _, k := range chunks {
+		if int(k) >= len(*s) {
+			*s = append(*s, make([]bool, int(k)+1-len(*s))...)
+		}
+		(*s)[k] = true
+	}
+}
+
 // A chunkPool has the chunks that are not in use.
 //
 // A chunk that is given back stays warm for a while: it keeps its room on the disk

@@ -18,7 +18,7 @@ import (
 // Discards and drops go on in the index as usual. Only their room comes back later.
 type pin struct {
 	backup uint64 // zero if there is none
-	chunks []bool // by number
+	chunks chunkSet
 	// deadBytes were held in those chunks, and have since been discarded or dropped.
 	deadBytes uint64
 	// idle has those of the chunks that only the pin keeps from the pool.
@@ -29,12 +29,12 @@ type pin struct {
 
 func pinRecord(backup uint64) record { return record{kind: recordPin, arena: paddock.ArenaID(backup)} }
 
-func (p *pin) has(k chunk) bool { return int(k) < len(p.chunks) && p.chunks[k] }
+func (p *pin) has(k chunk) bool { return p.chunks.has(k) }
 
-// findIdle is given the chunks that are in use after a replay, in order.
-func (p *pin) findIdle(used []chunk) []chunk {
+// findIdle is given the chunks that are in use after a replay.
+func (p *pin) findIdle(used chunkSet) []chunk {
 	for k := range chunk(len(p.chunks)) {
-		if _, inUse := slices.BinarySearch(used, k); p.has(k) && !inUse {
+		if p.has(k) && !used.has(k) {
 			p.idle = append(p.idle, k)
 		}
 	}
@@ -58,10 +58,7 @@ func (x *index) setPin(backup uint64) {
 		return
 	}
 	for _, h := range x.holdings {
-		for _, k := range h.placed() {
-			x.pin.chunks = append(x.pin.chunks, make([]bool, max(0, int(k)+1-len(x.pin.chunks)))...)
-			x.pin.chunks[k] = true
-		}
+		x.pin.chunks.add(h.placed()...)
 	}
 }
 

@@ -61,14 +61,14 @@ func (v *volume) furthestPieces() []summedPiece {
 	stretchBytes := max(last/sampleStretches+1, minStretchChunks).offset()
 	var ends [sampleStretches]int64
 	var pieces [sampleStretches]summedPiece
-	var spans []span
 	for arena, h := range v.holdings {
-		for _, p := range h.sums.within(wholeArena) {
-			spans = h.locate(spans[:0], p.bytes())
-			for _, s := range spans {
-				if i := s.offset / stretchBytes; s.offset > ends[i] {
-					ends[i], pieces[i] = s.offset, summedPiece{arena, p}
-				}
+		for c, k := range slices.Backward(h.chunks) {
+			i, bytes := k.offset()/stretchBytes, cell(c).bytes()
+			if k == 0 || k.offset() < ends[i] {
+				continue
+			}
+			if sums := h.sums.within(bytes); len(sums) > 0 {
+				ends[i], pieces[i] = k.offset(), summedPiece{arena, sums[len(sums)-1]}
 			}
 		}
 	}

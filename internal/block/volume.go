@@ -151,10 +151,12 @@ func (v *volume) readJournal() (err error) {
 		return err
 	}
 	met := mark == 0
-	v.tail, v.chain, err = replay(v.disk, v.head.Start, func(r record) {
-		met = met || r == markRecord(mark)
-		v.apply(r)
-		v.noteReplayed(r)
+	v.applyAll(func(apply func(record)) {
+		v.tail, v.chain, err = replay(v.disk, v.head.Start, func(r record) {
+			met = met || r == markRecord(mark)
+			apply(r)
+			v.noteReplayed(r)
+		})
 	})
 	if err == nil && !met {
 		return errJournalMisleads
@@ -163,28 +165,21 @@ func (v *volume) readJournal() (err error) {
 }
 
 func (v *volume) findFreeChunks() error {
-	used := slices.Clone(v.chain)
+	used := chunkSet{true} // the label's
+	used.add(v.chain...)
 	for _, h := range v.holdings {
-		used = append(used, h.chunks...)
+		used.add(h.chunks...)
 	}
-	slices.Sort(used)
 	slices.Sort(v.withheld)
-	v.withheld = slices.DeleteFunc(slices.Compact(v.withheld), func(k chunk) bool {
-		_, reused := slices.BinarySearch(used, k) // by a revert, or a release that withheld nothing
-		return reused
-	})
-	used = append(used, v.withheld...)
-	slices.Sort(used)
-	used = append(used, v.pin.findIdle(used)...)
-	slices.Sort(used)
-	next := chunk(1)
-	for _, k := range used {
-		for ; next < k; next++ {
-			v.pool.giveWarm([]chunk{next})
+	v.withheld = slices.DeleteFunc(slices.Compact(v.withheld), used.has) // reused by a revert, or a release that withheld nothing
+	used.add(v.withheld...)
+	used.add(v.pin.findIdle(used)...)
+	for k, inUse := range used {
+		if !inUse {
+			v.pool.giveWarm([]chunk{chunk(k)})
 		}
-		next = max(next, k+1)
 	}
-	rest := Range{uint64(next), uint64(min(v.disk.Size()/chunkBytes, math.MaxUint32))}
+	rest := Range{uint64(len(used)), uint64(min(v.disk.Size()/chunkBytes, math.MaxUint32))}
 	if rest.From >= rest.To {
 		return nil
 	}
