@@ -40,7 +40,7 @@ func gatherPieces(ctx context.Context, router *route.Router, partitions int, tab
 		defer mu.Unlock()
 		for _, part := range page {
 			all := arenas[part.Arena]
-			arenas[part.Arena] = ArenaPieces{Arena: part.Arena, Unreadable: all.Unreadable || part.Unreadable,
+			arenas[part.Arena] = ArenaPieces{Arena: part.Arena, Unreadable: all.Unreadable || part.Unreadable, Rows: all.Rows + part.Rows,
 				Ranges: append(all.Ranges, part.Ranges...), Overlaps: append(all.Overlaps, part.Overlaps...)}
 		}
 	}
@@ -114,6 +114,7 @@ func (page *piecesReply) add(k kv.Key, value []byte) {
 		page.Arenas = append(page.Arenas, ArenaPieces{Arena: id})
 	}
 	arena := &page.Arenas[len(page.Arenas)-1]
+	arena.Rows++
 	if piece, ok := RangeOf(k, value); ok {
 		arena.add(piece)
 	} else {

@@ -94,6 +94,8 @@ type ArenaPieces struct {
 	Ranges, Overlaps []block.Range
 	// Unreadable says that some row did not decode, so Ranges may lack something.
 	Unreadable bool
+	// Rows counts the rows that were read.
+	Rows int
 }
 
 // A DeadRequest has pieces that a partition found dead, some time ago.

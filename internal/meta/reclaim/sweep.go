@@ -25,6 +25,8 @@ const (
 	// sweepPatience bounds each step of a sweep, which needs every partition. One that fails waits for sweepRetry.
 	sweepPatience = 30 * time.Second
 	sweepRetry    = 10 * time.Second
+	// crowdedPieces is one for each page of an arena. Only packing, as by compaction, makes more.
+	crowdedPieces = block.ArenaBytes / 4096
 )
 
 // sweepOnRequest carries out the stored requests to sweep, for as long as this server leads the control partition.
@@ -144,6 +146,7 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 	}
 	if l.Arenas[id] != nil {
 		reply.FreedBytes, err = r.discardOrphans(ctx, l, id, owned[id].Ranges)
+		err = errors.Join(err, r.retireIfCrowded(ctx, l.Arenas[id], owned[id]))
 	}
 	if err == nil && len(owned[id].Ranges) == 0 {
 		ctx, cancel := context.WithTimeout(ctx, sweepPatience)
@@ -151,6 +154,21 @@ func (r *reclaimer) sweep(ctx context.Context, request *SweepRequest) (*SweepRep
 		reply.Dropped, err = r.drop(ctx, l, id)
 	}
 	return reply, err
+}
+
+// retireIfCrowded keeps an arena with very many pieces from being lent again, since the end of each tenure has all their rows read.
+// It leaves one that would then be a remnant, which compaction would move to another just as crowded.
+func (r *reclaimer) retireIfCrowded(ctx context.Context, record *schema.Arena, owned ArenaPieces) error {
+	if owned.Rows <= crowdedPieces || record.Owner != 0 || record.Sealed == block.ArenaBytes || block.TotalLength(owned.Ranges) < remnantBytes {
+		return nil
+	}
+	return r.store.Update(ctx, paddock.Control, func(tx kv.Tx) error {
+		if retired := *record; isUnchanged(tx, owned.Arena, record) {
+			arena.Retire(tx, owned.Arena, &retired)
+			schema.PutArena(tx, owned.Arena, &retired)
+		}
+		return nil
+	})
 }
 
 // askOfRollback comes before the reverse maps are read, since an answer may make the filesystem count as salvaged.
