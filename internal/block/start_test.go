@@ -2,6 +2,7 @@ package block
 
 import (
 	"flag"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -15,12 +16,22 @@ func BenchmarkStart(b *testing.B) {
 	file, random := openTestFile(b, b.TempDir()), rand.New(rand.NewPCG(1, 1))
 	v := openTestVolume(b, file)
 	for arena := range paddock.ArenaID(*startArenas) {
-		var pieces []Range
-		for at := uint64(0); at+MaxReadBytes <= ArenaBytes; at = roundUp(pieces[len(pieces)-1].To, pageBytes) {
-			pieces = append(pieces, rangeAt(at, min(MaxReadBytes, 1+random.IntN(5*MaxReadBytes))))
+		v.mu.Lock()
+		v.rewriteAt = math.MaxInt // so that every run replays the same journal
+		for c := range uint32(ArenaBytes / chunkBytes) {
+			v.log(record{recordPlace, arena + 1, c, uint32(v.pool.take())})
 		}
-		if err := v.appendZeros(arena+1, pieces); err != nil {
-			b.Fatal(err)
+		for r := (Range{}); r.To+pageBytes+MaxReadBytes <= ArenaBytes; {
+			r = rangeAt(roundUp(r.To, pageBytes), min(MaxReadBytes, 1+random.IntN(5*MaxReadBytes)))
+			v.log(rangeRecord(recordHold, arena+1, r))
+			v.log(record{kind: recordSumsOf, arena: arena + 1})
+			v.log(sumOfPiece(r, ZeroSums(int(r.Length()))).record())
+		}
+		v.mu.Unlock()
+		if arena%256 == 0 || int(arena) == *startArenas-1 {
+			if err := v.sync(); err != nil {
+				b.Fatal(err)
+			}
 		}
 	}
 	v.close()
