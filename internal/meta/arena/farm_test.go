@@ -211,13 +211,20 @@ func (f *farm) whereIs(piece schema.Piece) (holders []string) {
 
 func (f *farm) checkEveryCopy() {
 	f.Helper()
+	var surplus []schema.Piece
 	for _, piece := range f.pieces {
 		holders := f.whereIs(piece)
-		if len(holders) > f.copies { // a move may begin after status has called all healed, and must end
-			f.awaitHealth()
-			holders = f.whereIs(piece)
+		if len(holders) < f.copies {
+			f.Fatalf("arena %d at %d is intact only on %v: %+v", piece.Arena, piece.Offset, holders, f.record(piece.Arena))
 		}
-		if len(holders) != f.copies {
+		if len(holders) > f.copies {
+			surplus = append(surplus, piece)
+		}
+	}
+	// A server that returns empty is given its share, which may begin after status has called all healed.
+	for _, piece := range surplus {
+		f.awaitHealth()
+		if holders := f.whereIs(piece); len(holders) != f.copies {
 			f.Fatalf("arena %d at %d is intact on %v: %+v", piece.Arena, piece.Offset, holders, f.record(piece.Arena))
 		}
 	}
