@@ -408,7 +408,7 @@ Two older cases gave no verdict in that same run, and are still listed. `plain-w
 
 ## Two tests that the checks at `ad4eec9` failed
 
-Nobody but their author has read these changes.
+[The fifth reading](#the-fifth-reading) covers these changes.
 
 | Test | Change |
 |---|---|
@@ -426,3 +426,45 @@ Each dead piece now costs a scan where it cost a point read, which has not been 
 
 Speed work was to begin once every known loss had an end. It landed after that, but four pieces were written earlier, on branches: leased names, fewer calls, inputs in the page cache, and the shorter commits. The disk cache and the work on overload landed earlier.
 A second reading then found that three of those ends were not proofs, since an error or a cure exists, and two more wrong answers were found on stopped mounts. All five are open, and in the README. **They go ahead of further speed work.**
+
+## The fifth reading
+
+The reader wrote none of the code, and had four cores of a busy machine.
+
+### Every case, at `3b7a74c`
+
+All 1,014 cases that run on Linux 7.3 ran once, eight at a time. The 18 that need another kernel did not. 975 held, 29 failed and 10 gave no verdict. **None showed a loss or a wrong answer that was not listed.**
+25 of the failures were listed ones. Two listed cases held: `overload-holds-no-election` and `bound-directory-shows-a-first-acl`. Second runs, with less beside them, only served to sort the rest.
+
+| Kind | Cases | What is known |
+|---|---|---|
+| False error | `read-of-many-extents-ends` and its twin beside a local writer | A read ran out of patience. Both held on a second run. Side by side, one read takes 5.0 to 7.2 s at `0d7faa3`, and 5.6 to 8.0 s here. |
+| False error | `idle-reader-fails-no-sync-of-a-map` | `msync` gave `EIO` beside an idle io_uring. It held on a second run. The cause is not known. |
+| False error or clock | `many-maps-outlast-a-short-outage` | All 40 programs had failed or were still syncing, as once before. It was not run again. |
+| Out of date | `slow-holder-delays-briefly` | It sent a poll in the form of `f7c9a75`. It is mended, and holds. |
+| Clock | `replaced-mount-overwrites-nothing`, `disk-lacks-last-second`, `disks-that-lack-one-write-lose-nothing`, `locked-mapping-loses-no-update`, `msync-takes-a-store-beside-a-fault`, `read-sees-a-store-beside-a-fault` | No verdict. Each held on a second run. |
+| Too heavy | `many-open-files-fence-nobody`, `sigterm-publishes-a-growing-map`, `thinned-archive-heals` | No verdict, and not run again. The reader's own limit of ten minutes ended the last. |
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `killed-long-write-through-pages-leaves-no-part` | As strict. A whole call sleeps 66 times, and a call of 1 MiB four times, so the kill comes after about three parts. It still fails at `0d7faa3`. |
+| `TestNoConfirmedPieceIsLostWhileServersComeAndGo` | It was looser than its note said. The wait is in a helper that other tests share, and a wait for one piece gave later pieces time to regain a missing copy. The helper now looks at every piece before it waits. We traced the move to `spread`, which gives an emptied server its share, so the wait itself is right. |
+| The tests of revocations (`86d8be0f`) | Stricter, since every role must be refused. `second-restore-needs-no-authority` now needs `--forget-revocations`, which is a real loss of function. |
+| Six cases and one test of a killed writer's offset (`56b2adf3`) | Looser, as the new rule demands: each accepts `EIO`, and still checks every byte. None now asserts that `lseek` gives the end of the killed write, and it no longer does. |
+| The guard's three (`efe8470b`) | The unit's kill mode and the transcript follow the design. The test of a loan's end now has a guard that is never late, so only `bound-directory-shows-a-first-acl` tests the real deadline. |
+| `leased-names-go-at-once`, `open-file-shows-a-changed-acl`, `overtaken-read-of-pages-sees-one-state`, and the table in `speed_test.go` | As strict, or stricter. |
+
+### The last five losses
+
+| End | Verdict |
+|---|---|
+| Revoked administrators and servers | The cure stands. With the authority away, 40 kills of every server during its start, beside two emptied disks, needed no operator, and a revoked administrator was refused whenever it tried. `meetingTime` is a timer in the place of a condition. |
+| A stopped mount's pages and ACLs | Its first form killed a mount that was stopped for 7 s of a 10 s lease. That is mended. 480 readers that queued behind loads in hand, and 360 reads after sizes had changed behind pending stats, got nothing stale. With 234 MiB of stores, a map read its own lost stores after the fence in 2 runs of 3. |
+| The guard's proofs | Those for two stopped processes and for an abort agree with the sources of 6.1, and the first with 6.12's. For 7.3 there is no source. The stores that `sendfile` reads are a choice and no proof. |
+| An unseen write that an exit cuts short | Its first form lost finished writes in silence, on 7.3 and 6.1, if the ring had a timeout pending. That is mended. A write whose request cannot be found is still open. |
+| A seek into a killed write | A true error. |
+
+On an emulated 6.1, `stopped-mount-maps-no-old-input` and `bound-directory-shows-a-first-acl` held. The cases of a killed mount, an aborted one and the seek ran out of time there.
+`short-pause-spares-a-mount-with-many-stores` gave `EIO` from `msync` in one run of four after its fix. Its log was not kept.

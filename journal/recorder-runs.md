@@ -60,4 +60,11 @@ This covers [the changes](fault-tests.md#tests-that-changed-with-format-6) for r
 
 These ran on six builds from `97d6e3c` to `dd5cf61`, in all three forms, on an overloaded machine. None lost anything. Two held outright, and nine failed only by needless errors or waits, most of them after a mapper's death.
 Seeds 7207 and 7212 each report one change that took effect after a fence. Both were an `input.set` that began on a paused mount, and ended 0.5 and 2.2 s after its rejoin. That operation begins with a `stat`, which waits out the pause, so the change probably began after the rejoin.
-The record has no time for the change itself, so **this is unresolved**. Seed 7207 also has an `EROFS` 8 s after a rejoin, which is not explained.
+The record had no time for the change itself. Seed 7207 also has an `EROFS` 8 s after a rejoin.
+
+**The first was the recorder's fault.** It now notes when such an operation has finished reading. Seed 7290 only paused mounts, at `3b7a74c`, and the old checker again reported two changes after a fence.
+Their first changing calls began 0.37 and 0.46 s after the mount woke, which was 1.7 and 5.7 s after the fence. All 13 changes whose own system call was waiting at the fence got `EROFS`.
+The two old records cannot be judged again, but have the same shape.
+
+**The second is a false error of the product.** That worker was waiting in a create on another mount throughout the rejoin. Its next create had the same arguments and the same place in the program, so the mount took it for the old call.
+`task-on-another-mount-writes-after-a-rejoin` shows it, and is listed as open.
