@@ -346,6 +346,9 @@ type PublishRequest struct {
 	Unclosed bool
 	// IfNoSliver asks for ErrSliver.
 	IfNoSliver bool
+	// SetTimes, Atime and Mtime are as in a SetAttrRequest that follows the writes. They are ignored unless the caller may set them.
+	SetTimes     Field
+	Atime, Mtime int64
 }
 
 // NoExtents, alone in OrIfExtents, stands for a hole. A server that does not know that goes by IfVersion.

@@ -2010,8 +2010,8 @@ func (z *OpenRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PublishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Change")
@@ -2044,6 +2044,9 @@ func (z *PublishRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Release)
 	o = msgp.AppendBool(o, z.Unclosed)
 	o = msgp.AppendBool(o, z.IfNoSliver)
+	o = msgp.AppendUint16(o, uint16(z.SetTimes))
+	o = msgp.AppendInt64(o, z.Atime)
+	o = msgp.AppendInt64(o, z.Mtime)
 	return
 }
 
@@ -2170,6 +2173,34 @@ func (z *PublishRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint16
+			zb0004, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SetTimes")
+				return
+			}
+			z.SetTimes = Field(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Atime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Atime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Mtime, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mtime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2192,7 +2223,7 @@ func (z *PublishRequest) Msgsize() (s int) {
 	for za0002 := range z.OrIfExtents {
 		s += z.OrIfExtents[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint16Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -119,8 +119,8 @@ func (c *Client) Rename(ctx context.Context, who Caller, request api.RenameReque
 // writes are published first, or they would later undo the size, time or mode that it sets.
 func (c *Client) SetAttr(ctx context.Context, who Caller, request api.SetAttrRequest) (api.Attr, error) {
 	if f := c.files.find(request.Inode); f != nil {
-		if err := f.flush(ctx); err != nil {
-			return api.Attr{}, err
+		if made, err := f.flushWithTimes(ctx, who, request); err != nil || made != nil {
+			return c.seen(made, err)
 		}
 	}
 	under, err := c.live(ctx)

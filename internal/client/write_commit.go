@@ -29,7 +29,8 @@ type commit struct {
 	withdraw context.CancelFunc
 	// returned closes once the call has its answer, or has been withdrawn for lease.Change's grace.
 	returned chan struct{}
-	unclosed bool // as in its request
+	unclosed bool   // as in its request
+	rider    *rider // whose times it has
 }
 
 // commit makes the call, and makes it again under a condition if the draft is deserted meanwhile.
@@ -97,6 +98,7 @@ func (d *draft) beginCommit(current *commit, request *api.PublishRequest) error 
 		request.IfVersion, request.IfUnwritten = *d.pin, *d.pin == 0
 		request.OrIfNotEmptied = len(d.handles) > 0 && !slices.ContainsFunc(d.pieces[:d.desertedPieces], (*piece).overwrites)
 	}
+	current.rider = d.addTimes(request)
 	return nil
 }
 
@@ -105,6 +107,9 @@ func (d *draft) committed(attr *api.Attr) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	d.file.learn(attr)
+	if r := d.lastCommit.rider; r != nil && attr.Mtime == r.request.Mtime {
+		r.made = attr
+	}
 	d.intent.stored, d.intent.mayBeStored = d.lastCommit.unclosed, d.lastCommit.unclosed
 	if d.sent.version+1 == attr.Version {
 		d.sent.version++

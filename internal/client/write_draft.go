@@ -70,7 +70,8 @@ type draft struct {
 	intent  intent
 	handles []*Handle // that have not been released
 
-	sent *publication // nil unless one is under way
+	sent  *publication // nil unless one is under way
+	rider *rider       // see write_times.go
 
 	// See write_commit.go for these.
 	lastCommit     *commit

@@ -47,6 +47,9 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 	if len(r.Writes) > 0 {
 		file.setWriting(c.Tx, r.ID.Epoch, r.Unclosed)
 	}
+	if r.SetTimes&api.SetMtime != 0 && access.SetTimes(file.attr(), &c.Caller) == nil {
+		c.setTimes(file, &api.SetAttrRequest{Set: r.SetTimes, Atime: r.Atime, Mtime: r.Mtime})
+	}
 	if r.Release {
 		file.Writer = 0
 	}
