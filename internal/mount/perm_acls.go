@@ -89,7 +89,8 @@ func (fs *filesystem) getACL(r *request, in *fuse.InHeader, name string) ([]byte
 		return nil, syscall.EAGAIN
 	}
 	if !kept {
-		fs.forgetAttributes(r.ctx, in.NodeId)
+		fs.acls.modes.await(r.ctx, in.NodeId)
+		fs.device.ForgetAttributesOf(in)
 	}
 	return list, err
 }

@@ -41,6 +41,7 @@ type Cache struct {
 	keys     int
 	sighted  []uint32 // see sightings.go
 	recalled func(kv.Key) (heeded bool)
+	reading  Tx // of the Read that holds mu
 	// gathering has the call that polls to each server may still join.
 	gathering map[string]*sharedCall
 }
@@ -86,16 +87,16 @@ func (c *Cache) Close(ctx context.Context) {
 }
 
 // Read runs rule on the cached keys, all as of one moment. If it reports false,
-// the rule needed more than is here, and whatever it concluded is void.
+// the rule needed more than is here, and whatever it concluded is void. The rule must not keep the Tx.
 func (c *Cache) Read(rule func(*Tx)) (hit bool) {
 	if c == nil {
 		return false
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	tx := &Tx{cache: c, now: time.Now()}
-	rule(tx)
-	return tx.err == nil
+	c.reading = Tx{cache: c, now: time.Now()}
+	rule(&c.reading)
+	return c.reading.err == nil
 }
 
 // A Tx is a kv.Tx that can only get cached keys.

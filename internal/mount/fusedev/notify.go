@@ -8,6 +8,8 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/paddockfs/paddock/internal/net/rawio"
 )
 
 // revokeAgainAfter gives the caller that got a reply time to put it in the kernel's cache.
@@ -16,10 +18,22 @@ const revokeAgainAfter = 10 * time.Millisecond
 // ForgetAttributes makes the kernel ask again for the node's attributes, and ignore those on their way. It waits for no lock.
 // It reports false if the kernel does not know the node, and so will still believe a look-up that is on its way.
 func (d *Device) ForgetAttributes(node uint64) (heeded bool) {
+	return d.notify(-fuse.NOTIFY_INVAL_INODE, appendNoPages(nil, node))
+}
+
+// ForgetAttributesOf is ForgetAttributes for the node of a request that has not been answered.
+// The kernel cannot be evicting that, so the notice never sleeps, and the runtime need not hear of it.
+func (d *Device) ForgetAttributesOf(h *fuse.InHeader) {
+	const length = outHeaderBytes + 24
+	notice := appendNoPages(appendOutHeader(make([]byte, 0, length), length, -fuse.NOTIFY_INVAL_INODE, 0), h.NodeId)
+	d.raw.Control(func(fd uintptr) { rawio.Call(syscall.SYS_WRITE, fd, notice) })
+}
+
+func appendNoPages(b []byte, node uint64) []byte {
 	const noPages = math.MaxUint64
-	body := binary.NativeEndian.AppendUint64(nil, node)
-	body = binary.NativeEndian.AppendUint64(body, noPages)
-	return d.notify(-fuse.NOTIFY_INVAL_INODE, binary.NativeEndian.AppendUint64(body, 0))
+	b = binary.NativeEndian.AppendUint64(b, node)
+	b = binary.NativeEndian.AppendUint64(b, noPages)
+	return binary.NativeEndian.AppendUint64(b, 0)
 }
 
 // DropPages is ForgetAttributes, and also writes back and drops the node's pages in a range. It waits for those that are being read.
