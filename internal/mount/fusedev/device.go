@@ -26,6 +26,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/mount/guard"
 	"github.com/paddockfs/paddock/internal/net/rawio"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // The operations whose frames this package looks into.
@@ -110,11 +111,8 @@ type Device struct {
 	keptLarges chan *large
 	larges     sync.Pool
 
-	work    chan *held
-	idle    atomic.Int32
-	workers sync.WaitGroup
-
-	inHand inHand
+	workers wait.Workers[*held]
+	inHand  inHand
 
 	tripwire *tripwire // may be nil
 
@@ -148,7 +146,8 @@ func MountDisk(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOpti
 }
 
 func mount(d *Device, mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
-	d.protocol, d.work = fuse.NewProtocolServer(unescaping{fs}, options), make(chan *held)
+	d.protocol = fuse.NewProtocolServer(unescaping{fs}, options)
+	d.workers.MaxIdle, d.workers.Start = maxIdleWorkers, d.startWorker
 	d.stopped = make(chan struct{})
 	fd, err := d.attach(mountpoint, options)
 	if err != nil {
@@ -213,8 +212,7 @@ func (d *Device) Close() {
 // Serve answers requests until the filesystem is unmounted.
 func (d *Device) Serve() error {
 	defer d.Close()
-	defer d.workers.Wait()
-	defer close(d.work)
+	defer d.workers.Close()
 	defer close(d.stopped)
 	buffer := d.takeLarge()
 	for {
@@ -241,7 +239,6 @@ func (d *Device) whyStopped(buffer []byte) (err error) {
 	return fmt.Errorf("reading /dev/fuse: %w", err)
 }
 
-// dispatch gives the request to an idle worker, whose stack has already grown, or to a new one.
 func (d *Device) dispatch(r request) {
 	d.withdrawals.note(r.header())
 	if r.header().Opcode == opNotifyReply {
@@ -254,26 +251,17 @@ func (d *Device) dispatch(r request) {
 	r.read = time.Now()
 	h := &held{request: r}
 	d.inHand.add(h)
-	select {
-	case d.work <- h:
-	default:
-		d.workers.Go(func() { d.answerFrom(h) })
-	}
+	d.workers.Give(h)
 }
 
-// answerFrom is a worker. It ends if it would be one idle worker too many.
-func (d *Device) answerFrom(h *held) {
+func (d *Device) startWorker() func(*held) {
 	scratch := make([]byte, smallBytes)
-	for more := true; more; {
+	return func(h *held) {
 		d.answer(h.request, scratch)
 		d.inHand.remove(h)
 		if h.borrowed != nil { // only now, since inHand shows the frame
 			d.giveBack(h.borrowed)
 		}
-		if more = d.idle.Add(1) <= maxIdleWorkers; more {
-			h, more = <-d.work
-		}
-		d.idle.Add(-1)
 	}
 }
 

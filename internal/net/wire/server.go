@@ -14,12 +14,12 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
 	handshakeTimeout = 10 * time.Second
-	// Workers outlive their calls because growing a fresh goroutine's stack costs as much as a small call.
-	maxIdleWorkers = 256
+	maxIdleWorkers   = 256
 )
 
 // A Served describes a method that a server answers.
@@ -54,15 +54,12 @@ type Server struct {
 	registering sync.Mutex
 	methods     atomic.Pointer[map[uint16]method]
 	ration      *ration
-	work        chan func()
-	idleWorkers atomic.Int32
 	connections atomic.Uint32
-	running     sync.WaitGroup
 }
 
 // NewServer returns a server with no methods.
 func NewServer(network Network) *Server {
-	s := &Server{network: network, ration: newRation(), work: make(chan func())}
+	s := &Server{network: network, ration: newRation()}
 	s.methods.Store(&map[uint16]method{})
 	return s
 }
@@ -95,13 +92,16 @@ func (s *Server) Methods() (list []Served) {
 
 // Serve answers connections until ctx ends. It closes the listener, and returns once every handler has.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	defer s.running.Wait()
+	workers := &wait.Workers[func()]{MaxIdle: maxIdleWorkers, Start: func() func(func()) { return func(task func()) { task() } }}
+	defer workers.Close()
+	var connections sync.WaitGroup
+	defer connections.Wait()
 	context.AfterFunc(ctx, func() { listener.Close() })
 	for {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
-			s.running.Go(func() { s.serveConnection(ctx, conn) })
+			connections.Go(func() { s.serveConnection(ctx, conn, workers) })
 		case ctx.Err() != nil || errors.Is(err, net.ErrClosed):
 			return
 		default:
@@ -110,7 +110,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	}
 }
 
-func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
+func (s *Server) serveConnection(serving context.Context, conn net.Conn, workers *wait.Workers[func()]) {
 	handshake, cancel := context.WithTimeout(serving, handshakeTimeout)
 	peer, err := s.network.Identify(handshake, conn)
 	cancel()
@@ -155,7 +155,7 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn) {
 				l.flushLater()
 				continue
 			}
-			s.spawn(serving, func() {
+			workers.Give(func() {
 				defer end()
 				s.answer(ctx, l, calls, h, body)
 				l.flushNow()
@@ -236,33 +236,5 @@ func queueReply(l *link, call header, message Message, err error) {
 	}
 	if err != nil {
 		l.queue(l.ctx, header{kindFailure, call.method, call.number}, failureOf(err))
-	}
-}
-
-// spawn runs task on an idle worker, or on a new one.
-func (s *Server) spawn(serving context.Context, task func()) {
-	select {
-	case s.work <- task:
-		return
-	default:
-	}
-	s.running.Go(func() {
-		for task != nil {
-			task()
-			task = s.awaitWork(serving)
-		}
-	})
-}
-
-func (s *Server) awaitWork(serving context.Context) func() {
-	defer s.idleWorkers.Add(-1)
-	if s.idleWorkers.Add(1) > maxIdleWorkers {
-		return nil
-	}
-	select {
-	case task := <-s.work:
-		return task
-	case <-serving.Done():
-		return nil
 	}
 }

@@ -1,0 +1,49 @@
+package wait_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/paddockfs/paddock/internal/wait"
+)
+
+func TestTheWorkerThatFinishedLastGetsTheNextTask(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hired, latest atomic.Int32
+		workers := wait.Workers[chan struct{}]{MaxIdle: 2, Start: func() func(chan struct{}) {
+			number := hired.Add(1)
+			return func(end chan struct{}) {
+				latest.Store(number)
+				<-end
+			}
+		}}
+		give := func(want int32) chan struct{} {
+			end := make(chan struct{})
+			workers.Give(end)
+			if synctest.Wait(); latest.Load() != want {
+				t.Errorf("worker %d got the task, and not %d", latest.Load(), want)
+			}
+			return end
+		}
+		for _, end := range []chan struct{}{give(1), give(2), give(3)} {
+			close(end)
+			synctest.Wait()
+		}
+		busy := []chan struct{}{give(2), give(1), give(4)} // the third was one idle worker too many
+		close(busy[0])
+		close(busy[1])
+		var closed atomic.Bool
+		go func() {
+			workers.Close()
+			closed.Store(true)
+		}()
+		if synctest.Wait(); closed.Load() {
+			t.Error("Close returned before a task was done")
+		}
+		close(busy[2])
+		if synctest.Wait(); !closed.Load() {
+			t.Error("Close has not returned")
+		}
+	})
+}
