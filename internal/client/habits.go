@@ -23,6 +23,9 @@ const (
 	// A grant makes the next change there wait for a recall, so the pause between tries doubles up to maxTryPause.
 	checksPerTry = 8
 	maxTryPause  = 16 * time.Second
+	// So many checks with no write of this mount's cost more than one recall. The times are then asked for once the directory has been quiet for briefStill.
+	checksPerRecall = 32
+	briefStill      = 100 * time.Millisecond
 )
 
 // A habit is what this mount has done in a directory since it last wrote there.
@@ -40,6 +43,9 @@ type habit struct {
 	checks int
 	tried  time.Time
 	pause  time.Duration
+	// passes counts the checks since the last write, or since probed, when the server was last asked how long it has been quiet.
+	passes int
+	probed time.Time
 }
 
 // shelf says what to fetch after the latest look-up. One missing name means nothing, as every create begins with one.
@@ -95,6 +101,16 @@ func (hs *habits) checked(dir paddock.Inode) (due bool) {
 		}
 		if due, h.checks, h.tried, h.pause = true, 0, time.Now(), min(2*h.pause, maxTryPause); since > 2*maxTryPause || h.pause == 0 {
 			h.pause = youngFor
+		}
+	})
+	return due
+}
+
+// passed reports whether it is time for such a probe.
+func (hs *habits) passed(dir paddock.Inode) (due bool) {
+	hs.update(dir, func(h *habit) {
+		if h.passes++; h.passes >= checksPerRecall && time.Since(h.probed) > briefStill {
+			due, h.passes, h.probed = true, 0, time.Now()
 		}
 	})
 	return due

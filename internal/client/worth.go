@@ -116,6 +116,17 @@ func (c *Client) NoteCheck(dir paddock.Inode) {
 	if c.habits.checked(dir) {
 		c.wantTimes(dir)
 	}
+	if c.habits.passed(dir) {
+		c.spawn(func() { c.wantTimesIfQuiet(dir) })
+	}
+}
+
+// wantTimesIfQuiet is for a directory of inputs in which one has just been replaced. One that is changed all the time is never quiet, so its writers wait for no recall.
+func (c *Client) wantTimesIfQuiet(dir paddock.Inode) {
+	if attr, err := c.GetAttr(c.ctx, dir); err == nil && c.Age(attr.Ctime) > briefStill {
+		c.cache.Want(schema.ChangeTimeKey(dir), true)
+		c.cache.Want(schema.SubdirectoriesKey(dir), true)
+	}
 }
 
 // wantTimes is for what a stat of a directory needs besides its record. A kernel asks for that at every step along a path.
