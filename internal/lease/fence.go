@@ -137,7 +137,7 @@ func (t *term) fence(e paddock.Epoch, log *slog.Logger, reason string) bool {
 		take func() error
 	}{
 		{"lease revoked", func() error { return t.revoke(e, reason) }},
-		{"fence installed", func() error { return t.install(e) }},
+		{"fence installed", func() error { return t.install(e, reason) }},
 		{"fence recorded", func() error { return t.record(e) }},
 	} {
 		if !insist(t.ctx, step.take) {
@@ -165,13 +165,13 @@ func (t *term) revoke(e paddock.Epoch, reason string) error {
 // install makes every partition, and every block server that is up, refuse the epoch.
 // A change that spans partitions compares the Standing in the log that decides it,
 // so it too is either decided before the fence or refused. The files that the epoch was writing then become incomplete.
-func (t *term) install(e paddock.Epoch) error {
+func (t *term) install(e paddock.Epoch, reason string) error {
 	var group errgroup.Group
 	for p := range paddock.Partition(t.DB.Partitions()) {
 		group.Go(func() error {
 			wasWriting := false
 			err := t.DB.Update(t.ctx, p, func(tx kv.Tx) error {
-				schema.Put(tx, schema.StandingKey(p, e), &schema.Standing{Fenced: true})
+				schema.Put(tx, schema.StandingKey(p, e), &schema.Standing{Fenced: true, Unwarned: reason != reasonExpired && reason != reasonLeft})
 				for _, receipt := range tx.Scan(schema.ReceiptsOf(p, e), api.MaxSlots) {
 					tx.Delete(receipt.Key)
 				}

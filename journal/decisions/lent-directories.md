@@ -48,3 +48,9 @@ A check of permissions and a `stat` send the same request, and so do a rename's 
 - That a look-up with no step just before it had gone unheard. A walker's second look-up of one name has none either, and got a needless `EINTR` (`moved-directories-give-no-errors`).
 - That any busy directory could be checked from its record. Its times are how the mount learns that a directory with submounts has left, before a `mkdir` of the old name takes the lock (`unseen-mounts-outlast-a-reused-name`).
   Asking for every directory that has subdirectories was too costly once tasks made their own: 40% of the calls for attributes. So it asks only while the entry of one is not granted.
+
+## A directory of inputs that has just changed
+
+One replaced input kept its directory unlent for several seconds, at two requests for each step. After 32 checks with no write of its own, a mount now asks how long the directory has been quiet, and takes its times if that is 0.1 s.
+By itself that took a warm job start from 485 requests to 414, in one run of each on three mounts. The floor is 360: the top's ACL for 180 paths, and an open, a flush and a release for 60 files.
+It costs a recall for each change that follows such a pause. A directory that is changed more often than that is not granted, as before.

@@ -12,6 +12,7 @@ import (
 
 // A file's exclusive delegation is the Writer in its record, and each shared one is a row of Readers.
 // A delegation is void once this partition refuses its epoch, which can then publish nothing here.
+// But after a fence that came unwarned, a shared one stands until it has been recalled for a lease, or swept.
 // While there is a Writer, all Readers are void.
 
 // Delegate sets the caller's delegation. A release succeeds even if the file is gone, and then returns no attributes.
@@ -113,11 +114,12 @@ func (n node) clearWriter(tx kv.Tx) {
 // conflicts returns the other epochs whose delegations rule out the one that is wanted.
 func (n node) conflicts(tx kv.Tx, epoch paddock.Epoch, wanted api.Delegation) (live, void []paddock.Epoch) {
 	add := func(holder paddock.Epoch) {
-		switch {
-		case holder == epoch, holder == 0:
-		case StandingOf(tx, n.id.Partition(), holder).Fenced:
+		if holder == epoch || holder == 0 {
+			return
+		}
+		if standing := StandingOf(tx, n.id.Partition(), holder); standing.Fenced && (holder == n.Writer || !standing.Unwarned) {
 			void = append(void, holder)
-		default:
+		} else {
 			live = append(live, holder)
 		}
 	}

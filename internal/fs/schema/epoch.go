@@ -14,6 +14,8 @@ type Standing struct {
 	Fenced bool
 	// SealedThrough refuses the publication of whatever was written under this token or a lesser one.
 	SealedThrough paddock.Token
+	// Unwarned says that the fence came before the lease had run out, so the mount may still have pages under its shared delegations.
+	Unwarned bool
 }
 
 // A Receipt is the answer to a call, kept so that a retry gets the same one.

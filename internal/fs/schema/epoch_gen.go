@@ -312,14 +312,15 @@ func (z *Receipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Standing) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Fenced)
 	o, err = z.SealedThrough.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "SealedThrough")
 		return
 	}
+	o = msgp.AppendBool(o, z.Unwarned)
 	return
 }
 
@@ -348,6 +349,14 @@ func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unwarned, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unwarned")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -362,6 +371,6 @@ func (z *Standing) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Standing) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + z.SealedThrough.Msgsize()
+	s = 1 + msgp.BoolSize + z.SealedThrough.Msgsize() + msgp.BoolSize
 	return
 }

@@ -174,7 +174,7 @@ func (f *File) recall() {
 }
 
 func (f *File) isQuiet() bool {
-	return f.users == 0 && f.offers == 0 && !f.hasPages() && !f.needsLock() && !f.hasUnheardReads()
+	return f.users == 0 && f.offers == 0 && !f.hasPages() && !f.needsLock() && !f.mayHaveInputReads()
 }
 
 // needsLock reports whether a reply may be on its way, a write half done, or a truncation about to hold up write-backs.

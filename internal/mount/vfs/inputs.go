@@ -89,6 +89,11 @@ func (f *File) Lend(size uint64) bool {
 
 func (f *File) hasUnheardReads() bool { return f.padding.input.find != nil }
 
+// mayHaveInputReads reports whether a recall must wait for reads even if there are no pages. A truncation that overtook one would fail it.
+func (f *File) mayHaveInputReads() bool {
+	return f.hasUnheardReads() || f.padding.input.is && len(f.padding.reads.byThread) > 0
+}
+
 // hearReads makes the unheard reads known. It needs reads.mending, so that no load is answered meanwhile.
 func (f *File) hearReads(ctx context.Context) (err error) {
 	find := f.padding.input.find
