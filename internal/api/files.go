@@ -6,7 +6,6 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/net/vouch"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
@@ -119,7 +118,6 @@ type Change struct {
 	// Finished has files of the same partition that the epoch is no longer writing, if the change succeeds. See SetIntent.
 	Finished []paddock.Inode
 	Busy     []Busy
-	Listener vouch.Address
 }
 
 // Header finds the Change in any request that begins with one.

@@ -704,8 +704,8 @@ func (z *Caller) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -731,11 +731,6 @@ func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Busy", za0002)
 			return
 		}
-	}
-	o, err = z.Listener.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Listener")
-		return
 	}
 	return
 }
@@ -815,14 +810,6 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Listener.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Listener")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -845,7 +832,6 @@ func (z *Change) Msgsize() (s int) {
 	for za0002 := range z.Busy {
 		s += z.Busy[za0002].Msgsize()
 	}
-	s += z.Listener.Msgsize()
 	return
 }
 

@@ -2,7 +2,6 @@ package api
 
 import (
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/net/vouch"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
@@ -38,9 +37,8 @@ type Update struct {
 
 // WithNews is a reply that News follows, if the request had Busy. A caller that gets none must drop those holdings.
 type WithNews[Reply any] struct {
-	Reply   *Reply
-	News    *News
-	Promise vouch.Promise
+	Reply *Reply
+	News  *News
 }
 
 // AndNews is the same method, for a caller or a server that knows of holdings.
@@ -53,7 +51,6 @@ func (w *WithNews[Reply]) MarshalMsg(into []byte) ([]byte, error) {
 	if w.Reply == nil {
 		w.Reply = new(Reply)
 	}
-	into, _ = w.Promise.MarshalMsg(into)
 	into, err := any(w.Reply).(wire.Message).MarshalMsg(into)
 	if err != nil || w.News == nil {
 		return into, err
@@ -64,10 +61,6 @@ func (w *WithNews[Reply]) MarshalMsg(into []byte) ([]byte, error) {
 // UnmarshalMsg implements wire.Message.
 func (w *WithNews[Reply]) UnmarshalMsg(from []byte) ([]byte, error) {
 	w.Reply, w.News = new(Reply), nil
-	from, err := w.Promise.UnmarshalMsg(from)
-	if err != nil {
-		return nil, err
-	}
 	rest, err := any(w.Reply).(wire.Message).UnmarshalMsg(from)
 	if _, isEmpty := any(w.Reply).(*wire.Empty); isEmpty {
 		rest = from // it takes no bytes, and leaves none

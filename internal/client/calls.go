@@ -13,7 +13,6 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/net/route"
-	"github.com/paddockfs/paddock/internal/net/vouch"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
@@ -165,7 +164,7 @@ func changeWithin[Request, Reply any, R changeRequest[Request]](ctx context.Cont
 	var unsure atomic.Bool // an attempt may have changed held keys unannounced
 	err := under.Change(ctx, p, &header.ID, func(ctx context.Context, leader *wire.Client) error {
 		return withGroups(who, &header.Caller, func() error {
-			answer, err := callAndListen(ctx, c, leader, m, request)
+			answer, err := api.AndNews(m).Call(ctx, leader, request)
 			if c.noteAnswer(who, err); err == nil {
 				reply, news = answer.Reply, answer.News
 			} else if paddock.Transient(err) {
@@ -187,27 +186,6 @@ func changeWithin[Request, Reply any, R changeRequest[Request]](ctx context.Cont
 		return nil, &lateAnswer[Reply]{doubt, &reply}
 	}
 	return reply, err
-}
-
-// callAndListen returns once the change is durable, which the followers may say before the leader could.
-func callAndListen[Request, Reply any, R changeRequest[Request]](ctx context.Context, c *Client, leader *wire.Client, m wire.Method[Request, Reply], request R) (*api.WithNews[Reply], error) {
-	header := request.Header()
-	header.Listener = vouch.Address{}
-	if _, isRoutine := any(request).(api.Routine); !isRoutine {
-		reply, err := m.Call(ctx, leader, request)
-		return &api.WithNews[Reply]{Reply: reply}, err
-	}
-	if header.ID.Retry || m.ID != api.Make.ID && m.ID != api.Publish.ID && m.ID != api.Rename.ID {
-		return api.AndNews(m).Call(ctx, leader, request)
-	}
-	var await func(context.Context, *vouch.Promise) error
-	header.Listener, await = c.ear.Open()
-	answer, err := api.AndNews(m).Call(ctx, leader, request)
-	if err != nil {
-		await(ctx, nil)
-		return nil, err
-	}
-	return answer, await(ctx, &answer.Promise)
 }
 
 // Patience returns how long a call waits before it fails.

@@ -14,7 +14,6 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/grant"
-	"github.com/paddockfs/paddock/internal/net/vouch"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -89,12 +88,8 @@ func serveRoutine[Request, Reply any, R interface {
 		r := R(request)
 		pass := grantor.Pass(ctx, r.Subject().Partition(), r.Header().Busy)
 		if pass == nil {
-			early := &vouch.Request{Address: r.Header().Listener}
-			if early.Mount != 0 {
-				ctx = vouch.With(ctx, early)
-			}
 			reply, err := handler(ctx, r)
-			return &api.WithNews[Reply]{Reply: reply, Promise: early.Promise}, err
+			return &api.WithNews[Reply]{Reply: reply}, err
 		}
 		reply, err := handler(store.WithOrigin(ctx, pass.Origin), r)
 		if err != nil || r.Header().ID.Retry {

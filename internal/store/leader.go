@@ -7,7 +7,6 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
-	"github.com/paddockfs/paddock/internal/net/vouch"
 	"github.com/paddockfs/paddock/internal/store/host"
 	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 )
@@ -148,10 +147,6 @@ func (l *leader) commit(ctx context.Context, request commitRequest) error {
 		}
 		return err
 	}
-	if r := vouch.RequestOf(ctx); r != nil && l.term.Promise(ctx, entry, r) {
-		l.spawn(func() { l.awaitCommit(context.Background(), entry, began, entered.leave) })
-		return nil
-	}
 	return l.awaitCommit(ctx, entry, began, entered.leave)
 }
 
@@ -196,10 +191,6 @@ func (l *leader) admit(ctx context.Context, p *part, place ticket, own raftlog.W
 		var blocked bool
 		if o, blocked = l.obstacleTo(p, l.window.latest, place, false); blocked {
 			return errConflict
-		}
-		if r := vouch.RequestOf(ctx); r != nil && own == nil && l.term.MayPromise() {
-			l.term.Listen(r.Address)
-			deadline = time.Unix(1, 0) // its caller may return before this leader knows, so reads must wait for it
 		}
 		if entry, err = l.write(p.Changes, own); err == nil {
 			l.noteDue(entry.Seq, deadline)

@@ -197,14 +197,10 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 // validate is for a transaction that changes nothing. Writes that nobody can have
 // seen yet do not trouble it, because it can be ordered before them.
 // Its reads have waited for those that were past their deadline.
-// One that spans partitions may have seen what followed a promise, and so must not be ordered before that.
-func (l *leader) validate(ctx context.Context, p *part, isAlone bool) error {
+func (l *leader) validate(ctx context.Context, p *part) error {
 	l.mu.RLock()
-	reads, through := part{Term: p.Term, Reads: p.Reads}, l.term.Committed()
-	if !isAlone {
-		through = max(through, l.window.latest)
-	}
-	o, blocked := l.obstacleTo(&reads, through, ticket{}, false)
+	reads := part{Term: p.Term, Reads: p.Reads}
+	o, blocked := l.obstacleTo(&reads, l.term.Committed(), ticket{}, false)
 	l.mu.RUnlock()
 	if blocked {
 		return l.lose(ctx, o)
@@ -216,5 +212,5 @@ func (l *leader) validate(ctx context.Context, p *part, isAlone bool) error {
 }
 
 func (l *leader) serveValidate(ctx context.Context, request *partRequest) (*verdict, error) {
-	return judge(l.validate(ctx, &request.Part, false))
+	return judge(l.validate(ctx, &request.Part))
 }

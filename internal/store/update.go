@@ -89,11 +89,11 @@ func (t *tx) attempt(fn func(kv.Tx) error, mayChange bool) error {
 // each read is older than that, and is found unchanged after it, by a leader that is then confirmed.
 func (t *tx) validate() error {
 	if t.home != nil && len(t.parts) == 1 {
-		return t.home.validate(t.ctx, &t.parts[0], true)
+		return t.home.validate(t.ctx, &t.parts[0])
 	}
 	return eachPart(t.parts, func(p *part) error {
 		if p == &t.parts[0] && t.home != nil {
-			return t.home.validate(t.ctx, p, false)
+			return t.home.validate(t.ctx, p)
 		}
 		request := &partRequest{Part: part{Partition: p.Partition, Term: p.Term, Reads: p.Reads}}
 		return judged(ask(t.ctx, t.store, p.Partition, validateCall, (*leader).serveValidate, request))

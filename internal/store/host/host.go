@@ -41,7 +41,6 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/speed"
-	"github.com/paddockfs/paddock/internal/net/vouch"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/disk"
@@ -102,7 +101,6 @@ type Config struct {
 type Host struct {
 	Config
 	fingerprint uint64
-	listeners   vouch.Listeners
 	hashPace    *hashPace
 	complaint   sync.Once
 	confronted  sync.Once
@@ -279,7 +277,6 @@ func (h *Host) handle() {
 	h.Router.Serve(h.Server, func() *route.Map { return h.node.Load().routes.Load() })
 	witness.Confront.Handle(h.Server, h.confront)
 	h.Pool.Hear(h.Server)
-	h.listeners.Serve(h.Server)
 	deliver.Handle(h.Server, func(ctx context.Context, e *envelope) (*wire.Empty, error) {
 		n, back := h.node.Load(), wire.BackOf(ctx)
 		n.runSoon(func() { n.receive(e, back) })

@@ -4,7 +4,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/net/vouch"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/host/raftlog"
@@ -15,7 +14,7 @@ import (
 //
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:16777216 maps:65536
-//msgp:vartuple listener envelope message report holding claim probe question chunk chunkReceipt digestRequest digest endings HighWater foundRequest restoreRequest takeOverRequest
+//msgp:vartuple envelope message report holding claim probe question chunk chunkReceipt digestRequest digest endings HighWater foundRequest restoreRequest takeOverRequest
 //msgp:replace paddock.Partition with:uint16
 //msgp:replace pb.MessageType with:int32
 
@@ -74,13 +73,6 @@ type message struct {
 	RejectHint                   uint64
 	Context                      []byte
 	Entries                      []raftlog.Entry
-	Listeners                    []listener
-}
-
-// A listener is a call that waits for the followers to have an entry.
-type listener struct {
-	Term, Index uint64
-	Address     vouch.Address
 }
 
 // A report is what each server tells every other at each tick. It stands in for

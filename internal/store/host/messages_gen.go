@@ -1474,76 +1474,10 @@ func (z *holding) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *listener) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Term)
-	o = msgp.AppendUint64(o, z.Index)
-	o, err = z.Address.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Address")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *listener) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Term")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Index")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Address.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Address")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *listener) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.Address.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint16(o, uint16(z.Partition))
 	o = msgp.AppendInt32(o, int32(z.Type))
 	o = msgp.AppendUint64(o, z.From)
@@ -1560,18 +1494,6 @@ func (z *message) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Entries[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Entries", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Listeners)))
-	for za0002 := range z.Listeners {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Listeners[za0002].Term)
-		o = msgp.AppendUint64(o, z.Listeners[za0002].Index)
-		o, err = z.Listeners[za0002].Address.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Listeners", za0002, "Address")
 			return
 		}
 	}
@@ -1724,65 +1646,6 @@ func (z *message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Listeners")
-			return
-		}
-		if zb0006 > z2c18a699limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Listeners) >= int(zb0006) {
-			z.Listeners = (z.Listeners)[:zb0006]
-		} else {
-			z.Listeners = make([]listener, zb0006)
-		}
-		for za0002 := range z.Listeners {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Listeners", za0002)
-				return
-			}
-			for zb0007 > 0 {
-				z.Listeners[za0002].Term, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Listeners", za0002, "Term")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				z.Listeners[za0002].Index, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Listeners", za0002, "Index")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				bts, err = z.Listeners[za0002].Address.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Listeners", za0002, "Address")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1800,10 +1663,6 @@ func (z *message) Msgsize() (s int) {
 	s = 1 + msgp.Uint16Size + msgp.Int32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Context) + msgp.ArrayHeaderSize
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Listeners {
-		s += 1 + msgp.Uint64Size + msgp.Uint64Size + z.Listeners[za0002].Address.Msgsize()
 	}
 	return
 }

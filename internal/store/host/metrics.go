@@ -7,7 +7,6 @@ import (
 
 type metrics struct {
 	transactions, entries, terms, snapshots prometheus.Counter
-	promises                                prometheus.Counter
 	leads                                   prometheus.Gauge
 	syncSeconds                             prometheus.Histogram
 	stages                                  [stageCount]prometheus.Observer
@@ -21,7 +20,6 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		transactions: counter("paddock_store_transactions_total", "Transactions that this server has put in a log as its leader."),
 		entries:      counter("paddock_store_entries_total", "Raft entries that those transactions took."),
-		promises:     counter("paddock_store_promises_total", "Transactions whose callers were left to hear from the followers."),
 		terms:        counter("paddock_store_terms_total", "Times that this server has become the leader of a partition."),
 		snapshots:    counter("paddock_store_snapshots_total", "Snapshots that this server has received and put in place."),
 		leads:        factory.NewGauge(prometheus.GaugeOpts{Name: "paddock_store_leads", Help: "Partitions that this server leads."}),

@@ -222,9 +222,6 @@ func (n *node) send(p paddock.Partition, m *pb.Message) {
 		return
 	}
 	peer.outbox = append(peer.outbox, pack(p, m))
-	if t := n.slots[p].term.Load(); t != nil {
-		t.addListeners(&peer.outbox[len(peer.outbox)-1])
-	}
 	for _, e := range m.GetEntries() {
 		peer.outboxBytes += raftlog.SizeOf(e)
 	}

@@ -108,7 +108,6 @@ func (g *group) tick() {
 	}
 	if g.term != nil {
 		g.term.probeVoters(true)
-		g.term.mayPromise.Store(g.needsAttesting() && g.node.now >= g.node.askUntil && len(g.members().Learners) == 0)
 		g.steer()
 	} else {
 		g.giveWayUnbegun()

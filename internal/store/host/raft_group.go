@@ -53,8 +53,6 @@ type group struct {
 	// streams has the replicas that are being sent a snapshot.
 	streams map[uint64]bool
 
-	listeners []listener
-
 	election
 	// vetted means that the log is known to reach a leader's own term, so that nothing is missing from before this start.
 	vetted  bool
@@ -131,7 +129,6 @@ func (g *group) receive(m *message) {
 		if g.node.putsOff(m) {
 			return
 		}
-		g.listeners = append(g.listeners, m.Listeners...)
 	case pb.MsgHeartbeatResp:
 		g.asked = true
 	case pb.MsgVote, pb.MsgPreVote:
@@ -173,7 +170,6 @@ func (g *group) propose() *Entry {
 	count, last := g.term.propose(g.raw.Propose)
 	if count > 0 {
 		g.stirred = true
-		g.term.number(count, g.lastQueued+uint64(count))
 		g.node.metrics.entries.Add(float64(count))
 		g.carryOut()
 	}
@@ -273,9 +269,6 @@ func (g *group) synced(w logWrite) {
 	}
 	if len(w.entries) > 0 {
 		g.log.Append(w.entries)
-		if g.term != nil {
-			g.term.noteLogged(g.log.Last())
-		}
 	}
 	g.respond(w.responses)
 }
@@ -296,9 +289,6 @@ func (g *group) pass(m *pb.Message) {
 	if m.GetTo() == g.id {
 		g.step(m)
 		return
-	}
-	if m.GetType() == pb.MsgAppResp {
-		g.tellListeners(m)
 	}
 	if m.GetType() == pb.MsgPreVoteResp {
 		g.tellCommit(m)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/net/vouch"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store/disk"
 	"github.com/paddockfs/paddock/internal/store/host/raftlog"
@@ -44,21 +43,19 @@ type Term struct {
 	// The state has all entries up to applied, and none beyond committed.
 	applied, committed atomic.Uint64
 	// waiting means that the backlog has entries that Raft has not been given.
-	waiting    atomic.Bool
-	mayPromise atomic.Bool
+	waiting atomic.Bool
 
 	comparison comparison
 
 	turns wire.Turns // at mu
 	mu    sync.Mutex
 	// backlog is the entries after committed, of which Raft has the first proposed.
-	backlog       []*Entry
-	backlogBytes  int
-	proposed      int
-	pause         pause
-	nextListeners []vouch.Address
-	ended         bool
-	quorum        quorum
+	backlog      []*Entry
+	backlogBytes int
+	proposed     int
+	pause        pause
+	ended        bool
+	quorum       quorum
 	// advanced is non-nil while somebody waits for applied to rise.
 	advanced chan struct{}
 }
@@ -68,11 +65,6 @@ type Entry struct {
 	Seq    Seq
 	writes raftlog.Writes
 	done   chan struct{}
-	// These are for raft_vouch.go.
-	index     uint64
-	listeners []vouch.Address
-	logged    chan struct{}
-	isLogged  bool
 	// These are set before done is closed.
 	err  error
 	ends stageEnds
@@ -134,7 +126,7 @@ func (t *Term) write(writes raftlog.Writes) (*Entry, error) {
 		return nil, paddock.ErrNotLeader
 	}
 	if n := len(t.backlog); n == t.proposed || len(t.backlog[n-1].writes) >= entryBytes {
-		t.backlog = append(t.backlog, &Entry{Seq: t.Committed() + Seq(n) + 1, done: make(chan struct{}), logged: make(chan struct{})})
+		t.backlog = append(t.backlog, &Entry{Seq: t.Committed() + Seq(n) + 1, done: make(chan struct{})})
 		t.waiting.Store(true)
 	}
 	if n := t.group.node; !n.syncing.Load() && !n.held.Load() {
@@ -142,7 +134,6 @@ func (t *Term) write(writes raftlog.Writes) (*Entry, error) {
 	}
 	e := t.backlog[len(t.backlog)-1]
 	e.writes = append(e.writes, writes...)
-	e.listeners, t.nextListeners = append(e.listeners, t.nextListeners...), t.nextListeners[:0]
 	t.backlogBytes += len(writes)
 	t.group.node.metrics.transactions.Inc()
 	return e, nil
