@@ -279,7 +279,7 @@ func (h *Host) handle() {
 	h.Pool.Hear(h.Server)
 	deliver.Handle(h.Server, func(ctx context.Context, e *envelope) (*wire.Empty, error) {
 		n, back := h.node.Load(), wire.BackOf(ctx)
-		n.runSoon(func() { n.receive(e, back) })
+		n.post(func() { n.receive(e, back) })
 		return nil, nil
 	})
 	askTerms.Handle(h.Server, func(_ context.Context, p *probe) (*wire.Empty, error) {

@@ -50,8 +50,6 @@ type node struct {
 	stopped chan struct{}
 	workers sync.WaitGroup
 	inbox   *mailbox[func()]
-	// Whoever has taken the baton is the loop, for one turn.
-	baton chan struct{}
 	// syncs takes a batch to the log's writer. Syncing is set until the loop hears that it is done.
 	syncs   chan []logWrite
 	syncing atomic.Bool
@@ -97,7 +95,6 @@ type node struct {
 
 	// The rest belongs to the loop.
 
-	events []func()
 	// patience is the silence after which a server counts as down.
 	patience tick
 	now      tick
@@ -136,7 +133,7 @@ func newNode(h *Host, d *disk.Disk, behind bool, o *order) (*node, error) {
 	partitions := len(h.Founding.Placement)
 	n := &node{
 		Host: h, disk: d, behind: behind, order: o, patience: electionTimeout, stopped: make(chan struct{}),
-		inbox: newMailbox[func()](), baton: make(chan struct{}, 1), syncs: make(chan []logWrite, 1),
+		inbox: newMailbox[func()](), syncs: make(chan []logWrite, 1),
 		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), written: wait.NewBell(), sending: make(chan struct{}, 2),
 		balance: newBalance(partitions), slots: make([]slot, partitions), replace: wait.NewBell(), wantsRoom: wait.NewBell(), marked: make(chan struct{}),
 	}
@@ -238,60 +235,37 @@ func await[T any](ctx context.Context, n *node, result <-chan T) (none T, _ erro
 	}
 }
 
-// runSoon is post for a goroutine that has time to take the loop's turn itself. Waking another thread would cost more than the turn does.
-func (n *node) runSoon(fn func()) {
-	select {
-	case <-n.baton:
-		n.inbox.add(fn)
-		if !n.turn(false) {
-			n.inbox.Ring()
-		}
-		n.baton <- struct{}{}
-	default:
-		n.post(fn)
-	}
-}
-
-// loop keeps the baton when it ends, so no turn follows.
 func (n *node) loop() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	n.roundTimer = time.AfterFunc(0, n.inbox.Ring)
-	defer n.roundTimer.Stop()
-	for ticked, ended := false, false; !ended && n.turn(ticked); <-n.baton {
-		n.baton <- struct{}{}
-		select {
-		case <-n.inbox.Bell:
-			ticked = false
-		case <-ticker.C:
-			ticked = true
-		case <-n.disk.Failed():
-			ended = true
-		case <-n.ctx.Done():
-			ended = true
-		}
-	}
-}
-
-// turn needs the baton. It reports whether the node goes on.
-func (n *node) turn(ticked bool) (goesOn bool) {
 	defer func() {
 		if r := recover(); r != nil && r != (raftlog.Unreadable{}) {
 			panic(r)
 		}
 	}()
-	if n.disk.Err() != nil || n.restarting {
-		return false
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	n.roundTimer = time.AfterFunc(0, n.inbox.Ring)
+	defer n.roundTimer.Stop()
+	var events []func()
+	for n.disk.Err() == nil && !n.restarting {
+		ticked := false
+		select {
+		case <-n.inbox.Bell:
+		case <-ticker.C:
+			ticked = true
+		case <-n.disk.Failed():
+			return
+		case <-n.ctx.Done():
+			return
+		}
+		events = n.inbox.take(events)
+		for _, event := range events {
+			event()
+		}
+		if ticked {
+			n.tick()
+		}
+		n.finishTurn()
 	}
-	n.events = n.inbox.take(n.events)
-	for _, event := range n.events {
-		event()
-	}
-	if ticked {
-		n.tick()
-	}
-	n.finishTurn()
-	return n.disk.Err() == nil && !n.restarting
 }
 
 func (n *node) tick() {

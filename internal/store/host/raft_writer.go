@@ -91,7 +91,7 @@ func (n *logWriter) sync(writes []logWrite) error {
 	if noted.Before(logged) {
 		logged = time.Now()
 	}
-	n.runSoon(func() {
+	n.post(func() {
 		for _, w := range writes {
 			if w.group.term != nil {
 				w.group.term.noteSynced(began, logged, noted)
