@@ -1,78 +1,87 @@
-# Snapshots: the design, and the state of the work
+# Snapshots: old values of keys, and a file for each piece that only they have
 
-**There are no snapshots in this release.** The layer that keeps old values of keys is written and tested, in commit `48cdbc19`. Commit `ac11ac83` took it out again, since nothing yet keeps the pieces that old extents name, and nothing shows a snapshot on a mount.
+[docs/snapshots.md](../../docs/snapshots.md) has what a user sees, and the rule for each other feature. `internal/fs/history/history.go`, `fs/namespace/snapshots.go` and `fs/namespace/scratch.go` have the invariants.
 
 ## The problem
 
-A scene that is overwritten in place comes back only by restoring a whole second cluster. The trash has deleted names, and not old bytes.
-A snapshot must be one instant across all partitions, take under a second at any size, and cost the main job under 2% when unused.
+A scene that was overwritten in place came back only by restoring a whole second cluster. The trash has deleted names, and not old bytes.
+A snapshot must be one instant across all partitions, take under a second at any size, and cost the main job under 2% when unused, and under 10% beneath three quotas with one a minute.
 
-## Invariants
+## One instant
 
-1. What a listed snapshot shows never changes.
-2. One transaction rewrites the list of snapshots in every partition, and every change to the tree compares the list in each partition that it changes. So each change falls wholly before a snapshot or wholly after it.
-3. At snapshot S, a key had the value of its first history row numbered S or more, or else has the same value still. A row is dropped only when no listed snapshot would read it.
-4. A piece has an `Owner` for as long as any extent names it, live or in history.
+One transaction writes a head in every partition, and every change compares the head where it writes. The store wraps each `Update`, so no background writer can miss it.
+Copied trees, and snapshots of subtrees that reach clients at different moments, were rejected on paper.
 
-## What is built
-
-`internal/fs/history` in that commit keeps invariants 2 and 3. It wraps a `kv.Tx`, so the rules of `namespace` need not change to write or to read.
-
-| Part | What it does |
-|---|---|
-| `Take`, `Delete` | Rewrite one key in each partition |
-| `Keeping` | Saves a key's old value at its first change after a snapshot. A key that comes and goes between two snapshots leaves no row. |
-| `At` | Reads as of a snapshot, and gives `ESTALE` once that is deleted |
-| `Prune`, `Changed` | Drop the rows of a deleted snapshot, and list the keys that differ between two. Both cost what has changed. |
-
-Its tests compare every snapshot and every difference with a model while snapshots are deleted in random order, and move entries between partitions while snapshots are taken.
-
-In that commit the store wraps every `Update` in `Keeping`, so no background writer can miss it, and the simulation's `features` mix takes, deletes and prunes snapshots under its faults.
-Once everything has been deleted, each listed snapshot must show the rows that it showed when new, with no dangling entry or link, and extents that add up. 80 seeds passed, and one failed as it should with the saving of deletes patched out.
-That judges metadata only: the bytes that the extents name are still freed. Nor is a snapshot yet compared with the recorded history of calls.
-
-## The cost of taking one
-
-This was measured first, since it decides whether the design can work. `TestTheCostOfTakingASnapshot` runs the real servers and clients on virtual time, with 1 ms for a message and 1 ms for a sync, and with the mounts' changes going through `Keeping`.
-48 writers create, write and rename about 2,200 files a second, and a quarter of them keep transactions prepared across partitions. Each row is 12 snapshots, 200 ms apart.
+The cost of taking one was measured first, on virtual time with 1 ms for a message and for a sync, beside 48 writers at about 2,200 files a second.
 
 | Partitions | A snapshot takes | Attempts | A file's median, without and with | The slowest file, without and with |
 |---|---|---|---|---|
 | 4 | 31 to 61 ms | 3 to 7 | 19.7 and 19.2 ms | 60 and 108 ms |
 | 16 | 46 to 80 ms | 4 to 7 | 18.2 and 19.2 ms | 46 and 131 ms |
 
-So a second is ample, but the slowest files wait as long as the snapshot does. Three commits were expected, and it takes many more, because a busy partition refuses to prepare, and the transaction claims its key only in the partitions that have refused.
-Claiming the list in every partition before the first attempt should bring that down. Virtual time leaves out the processors, and this was not run on real machines.
+That was the first version, commit `48cdbc19`. This one asks every partition once beforehand, and takes 72 to 86 ms with 16. We had expected three commits. It takes more, because a busy partition refuses to prepare until the transaction has a claim there.
 
-Unused, `Keeping` adds one read of a cached key to each change. While a snapshot is listed, the first change to a key adds two reads and two writes, and later ones a read.
-A new file has four such keys with its rename, which is too much for the main job. It needs the number of the first snapshot that can see an inode in its record, so that the keys of a newer inode are skipped.
+## Keeping the bytes
 
-## Rules for the other features
+| Option | For | Against |
+|---|---|---|
+| Pin the block servers, as a backup does | It exists. | One pin keeps everything, scratch too, and nothing can be freed while a later one stands. |
+| Count history's extents in each `Owner` | No new rows | The sweep, the digests, the scrubber, the proofs, the backup's check and the search after a salvage would each have to read history. One that forgot would lose data in silence. |
+| One hidden file in each partition | One record | Every overwrite would conflict on it, and fsck loads a file's extents in one transaction. |
+| **A hidden file for each piece** | Nothing that looks after data changed at all. | Two more rows for each piece |
 
-None of these is built, but for the wrapper.
+Only the last was built. The holder's number is a hash of the piece's place, in a range that the clock never reaches, since a counter would be one more key that all overwrites conflict on.
 
-| Meets | Rule |
+History's extents are found from a piece by a mark under that piece. We first meant to look through the file's own history, but a truncation gives pieces to the trash, which can give them back as another file, without end.
+
+## What changed from the first version
+
+- **A row is numbered by the newest snapshot that reads it,** and pruning renumbers it. So pruning costs only the deleted snapshot's rows, and one counter says what each holds.
+- **An inode records which snapshots can see it.** A new file then saves only its name, where it had saved four keys. The same two numbers keep snapshots from holding what lay in the trash or in scratch when they were taken.
+- **A scratch directory shows as empty,** and is not absent. That needs no flag in entries.
+- **Pruning does not wait for fsck after a salvage.** It frees only what its own partition says is dead, as a delete does.
+
+## Wrong guesses
+
+- A file that was in the trash at a snapshot and came back later showed its later record there. No name led to it, but `diff` named a path that neither snapshot had. The simulation found this in 4 of its first 24 seeds. A record that comes back now saves its hidden form.
+- The decoder's usual limit of 64 KiB also applied to an old value, so the largest attributes could be saved and not read. A test of freeing a file with 140 of them found it.
+- Rsync's `--files-from` deletes a missing path only if its parent is still there, and compares directories' times in whole seconds. The recipe allows for both.
+
+## Does the simulation notice?
+
+Each of these was patched out by hand, and the seeded schedules were run, with snapshots in half of them. A third have them now, since each costs about 2 s more. They are not in `sabotage`, to keep CI short.
+
+| Without | Caught |
 |---|---|
-| A piece's death | When a file drops a piece's last extent and its history still names the piece, the piece goes to a hidden inode, as a truncation gives it to the trash. The pruner drops it from there with the last such history row. |
-| Compaction | It repoints the file's history extents in the transaction that repoints the live ones. It may split a piece only around the bytes that neither kind names. |
-| Sweeps, the scrubber, healing, proofs | Nothing changes, since every kept piece is in an ordinary extent of some inode. |
-| The trash | Its entries are not versioned, and its retention adds to a snapshot's. When a truncation gives pieces to the trash, history goes on naming them under the old inode, so the new one must record where they came from. |
-| Background writers | Freeing, cuts, trash policies, fences of intents and fsck all change kept keys. The wrapper in the store's `Update` covers them. Compaction must go round it, and does not yet. |
-| Fences | Nothing changes. A snapshot has published bytes only, and its readers take no delegation. |
-| Backups | They include history. A restore verifies the hidden inodes as it does any other, and pauses the schedule. |
-| Salvage | Numbers leap. Taking and pruning wait for fsck, and a snapshot that some partition lacks is marked as damaged. |
-| fsck | It compares the lists of all partitions, checks that each history extent's piece has an `Owner`, and repairs through the wrapper. Damaged history gives `EIO`. |
-| Full disks | Writers get `ENOSPC`, and no snapshot is evicted. Deleting a snapshot always works. |
-| Reservations, totals, quotas | A snapshot holds no reserved room, and is charged to no directory. |
-| Gateways | `.snapshots` has inode numbers of its own, or a gateway would take two versions for one file. |
-| Scratch trees | Their inodes are seen by no snapshot. A file that leaves one becomes visible, and a directory gets `EXDEV`. |
+| Passing a piece to a holder | By the first seed with snapshots: fsck finds lost history |
+| Repointing history when a piece moves | By the first: fsck finds a holder that nothing uses |
+| The refusal to split | Within five seeds: a read fails |
+| Comparing the head | After 8 seeds had passed, a snapshot changed. With a steady timeline, and not bursts at each take, 46 had passed. |
 
-The other way to keep pieces is a count of history extents in each `Owner`. It needs no hidden inode, but then the sweep, the digests of extents, the scrubber, the proofs and fsck must each learn to read history, and one that forgets loses data in silence.
-Neither has been tried.
+## What it costs
+
+`compare/snapshots`, on one machine with 32 cores and 32 mounts, flat out for 10 s. "Without" is the same commit with the wrappers taken out. Each row is one round, and the last figure is stolen ticks.
+
+| Without | Unused | Three quotas and the schedule | Period |
+|---|---|---|---|
+| 1,584 (668) | 1,785 (440) | 1,691 (352) | 5 s |
+| 1,967 (100) | 1,907 (118) | 1,810 (112) | 5 s |
+| 2,039 (67) | 2,105 (37) | 1,843 (42) | 5 s |
+| 1,904 (535) | 2,062 (359) | 2,099 (277) | 1 min |
+| 2,206 (128) | 2,305 (100) | 2,252 (89) | 1 min |
+| 2,232 (294) | 2,160 (491) | 1,958 (1,176) | 1 min |
+
+- **Unused,** the means are 1,989 without and 2,054 with, and the medians 2,003 and 2,084. So no loss shows, but rounds differ by more than the 2% that was asked for. The count is firmer: one read of one key in each change.
+- **One a minute** changed the rate by +1.8%, -2.3% and -9.4%, the last with the most stolen time. A run is shorter than the period, so it always had a snapshot listed, and may not have seen one taken.
+- **One each 5 s** lost 5.3%, 5.1% and 12.4%. Output lives for 5 s, so every file then passes through a holder, which is the worst case.
+
+The manual has the times at 2 and 20 million files, from one run each.
 
 ## Next
 
-1. Keep pieces (invariant 4), with a test that snapshots, truncates, repacks, expires the trash, and reads.
-2. Have the simulation read each snapshot's bytes, and compare it with the history of calls at its instant.
-3. Skip new inodes, and measure the main job.
-4. Then the mount, the schedule and the command line. No key's recall tells a kernel that a snapshot's name has come or gone, so it must not cache those names.
+- Reading is simple and slow: four calls to open a file, and 2 to 5 ms a file for one thread. One call could do a look-up with its attributes.
+- `diff` reads what has changed in the whole filesystem, and keeps its answer in the mount's memory.
+- What is moved into a scratch tree stays held until `exclude` is run again.
+- The marks of history are checked only from their rows and holders. A stray mark keeps a live piece from being split.
+- A delete beneath a snapshot adds metadata, and is let through on a nearly full disk.
+- Nothing was run with more than 16 partitions, or on several machines. A take writes every partition.

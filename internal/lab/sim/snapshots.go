@@ -21,12 +21,13 @@ import (
 	"github.com/paddockfs/paddock/internal/meta/snapshot"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
 	timelineDir, scratchDir = "timeline", showDir + "/reel2"
-	// snapshotsKept bounds what is read in the end.
-	snapshotsKept = 4
+	// These bound a schedule's cost. The timeline's steps come in a burst as each snapshot is taken, which is where they can show a fault.
+	snapshotsKept, maxTakings, stepsPerTaking = 3, 12, 8
 )
 
 // A pastTree is a snapshot as a mount reads it.
@@ -150,6 +151,7 @@ type album struct {
 	*show
 	timeline history.Timeline
 	taken    map[string]*taking
+	taking   wait.Bell
 	// scratch was confirmed to be so at excludedAt.
 	scratch    paddock.Inode
 	excludedAt time.Time
@@ -165,16 +167,21 @@ type taking struct {
 
 // drawAlbum is drawn apart, so that a seed keeps its other choices. It may return nil.
 func (w *show) drawAlbum() *album {
-	if rand.New(rand.NewPCG(w.Shape.Seed, 2)).IntN(2) == 0 {
+	if rand.New(rand.NewPCG(w.Shape.Seed, 2)).IntN(3) > 0 {
 		return nil
 	}
 	w.Must(w.Mounts[0].Mkdir(timelineDir))
 	w.setTrash(w.Mounts[0], timelineDir, min(w.keep, 4*time.Second))
-	return &album{show: w, timeline: history.Timeline{Dir: timelineDir}, taken: map[string]*taking{}}
+	return &album{show: w, timeline: history.Timeline{Dir: timelineDir}, taken: map[string]*taking{}, taking: wait.NewBell()}
 }
 
 func (a *album) step(x *strike, _ int) {
-	for range 4 {
+	select {
+	case <-a.taking:
+	case <-time.After(time.Second):
+		return
+	}
+	for range stepsPerTaking {
 		if err := a.timeline.Step(x.anyMount(), x.random); err != nil {
 			a.log.Info("TIMELINE", "err", err)
 			time.Sleep(time.Second)
@@ -191,7 +198,9 @@ func briefly[Request, Reply any](c *Cluster, m wire.Method[Request, Reply], requ
 
 // takeOrDelete deletes in no order. A fault may cut either short.
 func (a *album) takeOrDelete(x *strike, turn int) {
-	time.Sleep(time.Duration(x.random.Int64N(int64(time.Second))))
+	if time.Sleep(time.Duration(x.random.Int64N(int64(1500 * time.Millisecond)))); turn >= maxTakings {
+		return
+	}
 	if listing, err := briefly(a.Cluster, snapshot.List, &wire.Empty{}); err == nil && len(listing.Snapshots) > x.random.IntN(2*snapshotsKept)/2+1 {
 		s := pick(x.random, listing.Snapshots...)
 		a.taken[s.Name].mayBeDeleted = true
@@ -201,13 +210,15 @@ func (a *album) takeOrDelete(x *strike, turn int) {
 	if a.excludedAt.IsZero() && x.random.IntN(3) == 0 {
 		a.exclude(x.anyMount())
 	}
+	a.taking.Ring()
+	x.waitSteps(4 * stepsPerTaking)
 	name, t := fmt.Sprint("s", turn), &taking{asked: time.Now()}
 	a.taken[name] = t
 	_, err := briefly(a.Cluster, snapshot.Take, &snapshot.TakeRequest{Name: name, Nonce: x.random.Uint64()})
 	if a.log.Info("SNAPSHOT TAKEN", "name", name, "err", err); err != nil {
 		return
 	}
-	if t.confirmed = time.Now(); x.random.IntN(3) == 0 {
+	if t.confirmed = time.Now(); turn%4 == 1 {
 		if first, err := (pastTree{x.anyMount(), name}).image(); err == nil {
 			t.first = first
 		}
