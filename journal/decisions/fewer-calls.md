@@ -63,6 +63,8 @@ The trial's `guess` answered from what the mount had last seen, and gave wrong a
 
 ## What is left
 
+[A later change](only-commits.md) removed several of these, and the two look-ups above that still asked.
+
 In a shared directory a render file still makes 3.5 commits, 0.4 removals of an intent, 0.5 look-ups of a rename's source, and the task's own `stat` of its directory: 5.4.
 A cold path costs one trip for each directory, since each lies in another partition. Inputs that were published within 10 s still cost a look-up, a `GetAttr` and an open each.
 A holding that has lain idle for 10 s is not asked for again. `rsync` meets that on a slow machine, since it makes its directories first.
