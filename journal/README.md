@@ -9,7 +9,7 @@ Each decision has one file, with the problem, the options and their numbers, the
 | Old disks and backups | [How a server learns that its disk is old](decisions/amnesia.md), [formatting, restoring and migrating](decisions/founding-and-restoring.md), [backups of a running farm](decisions/backup.md), [bare mount points and last-second snapshots](decisions/first-disks-and-last-seconds.md), [the five that were still believed](decisions/old-disks-each-with-its-end.md) |
 | Fences | [Fences and seals](decisions/fencing.md), [ordering fences and rejoins](decisions/fence-numbers.md), [locks](decisions/locks.md), [marking the files that are being written](decisions/write-intent.md), [what a refused move bars](decisions/what-a-refused-move-bars.md), [calls across a fence](decisions/calls-across-a-fence.md) |
 | Access | [Why the servers check permissions](decisions/permissions.md), [ACLs](decisions/acls.md), [credentials](decisions/credentials.md), [forgotten revocations](decisions/forgotten-revocations.md), [the library for calls](decisions/rpc.md) |
-| Sizes, quotas, snapshots | [Totals that no create conflicts on, and limits that drop no write](decisions/sizes-and-quotas.md), and [snapshots, which are not finished](decisions/snapshots.md) |
+| Sizes, quotas, snapshots, upgrades | [Totals that no create conflicts on, and limits that drop no write](decisions/sizes-and-quotas.md), [snapshots](decisions/snapshots.md), and [rolling upgrades](decisions/rolling-upgrades.md) |
 | The trash | [Where deleted names are kept](decisions/trash.md), [why it no longer gives way on full disks](decisions/trash-keeps-its-time.md) |
 | File data | [The layout on disk](decisions/arena-layout.md), [the cost of a write](decisions/data-path.md), [promising room to `write`](decisions/credit.md), [reserving it for `fallocate`](decisions/reservations.md) |
 | Upkeep | [Rebuilding copies](decisions/healing.md), [a stored state for each copy](decisions/copy-states.md), [reclaiming space](decisions/reclaiming.md), [orphans without a scan](decisions/extent-digests.md), [compaction beside the data](decisions/compaction-beside-the-data.md), [few sets of servers](decisions/copy-sets.md), [fsck and the scrubber](decisions/checker.md) |
