@@ -52,9 +52,10 @@ type ration struct {
 	span          uint64
 	spanBegan     time.Time
 	// served is the greatest start of a call that has begun.
-	served   int64
-	waiting  tickets
-	checking bool
+	served  int64
+	waiting tickets
+	// checking is nil unless check runs, and is closed when that ends.
+	checking chan struct{}
 }
 
 // A share is one connection's account. The ration's lock guards it.
@@ -135,8 +136,8 @@ func (r *ration) begin(from *share, requestBytes int) *ticket {
 		heap.Push(&r.waiting, t)
 		r.letIn()
 	}
-	if !r.checking && r.isBusy() {
-		r.checking, r.spanBegan = true, time.Now()
+	if r.checking == nil && r.isBusy() {
+		r.checking, r.spanBegan = make(chan struct{}), time.Now()
 		go r.check()
 	}
 	r.mu.Unlock()
@@ -196,9 +197,21 @@ func (r *ration) check() {
 			r.limit = min(max(r.limit, r.floor())*9/8+1, r.Most)
 		}
 		r.letIn()
-		more = r.isBusy()
-		r.checking = more
+		if more = r.isBusy(); !more {
+			close(r.checking)
+			r.checking = nil
+		}
 		r.mu.Unlock()
+	}
+}
+
+// awaitRest returns once check has ended, which it does soon after the last call.
+func (r *ration) awaitRest() {
+	r.mu.Lock()
+	checking := r.checking
+	r.mu.Unlock()
+	if checking != nil {
+		<-checking
 	}
 }
 

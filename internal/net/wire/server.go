@@ -92,6 +92,7 @@ func (s *Server) Methods() (list []Served) {
 
 // Serve answers connections until ctx ends. It closes the listener, and returns once every handler has.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	defer s.ration.awaitRest()
 	workers := &wait.Workers[func()]{MaxIdle: maxIdleWorkers, Start: func() func(func()) { return func(task func()) { task() } }}
 	defer workers.Close()
 	var connections sync.WaitGroup

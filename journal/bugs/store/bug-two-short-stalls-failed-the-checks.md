@@ -12,3 +12,7 @@ A repeated poll is now answered at once. The mounts had 35 turns amid the faults
 
 At `de8b12e8`, on a very busy machine, `TestWhatIsMountedOnAFileFollowsAnotherMountsRename` once read a file through its cover. It then passed 48 runs of 48, so the cause is from reading only.
 The mount read one process's table for each namespace, and chose that process by what it remembered for a second. One that had since ended or moved hid its old namespace, and any new one with the same number. The choice is now checked before and after the reading.
+
+## A timer that outlived its server
+
+At `be67b5e9`, `FuzzAMountCannotStopTheServers` ended with a goroutine still asleep. It was the fair queue's check of the processors, which ran on for 2 ms after the last call. `Serve` now waits for it.
