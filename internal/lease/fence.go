@@ -14,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // Why an epoch ended.
@@ -117,10 +118,30 @@ func (t *term) end(e paddock.Epoch, reason string) {
 			return
 		}
 		t.mu.Lock()
-		defer t.mu.Unlock()
 		delete(t.tenants, e)
 		close(tenant.fenced)
+		lease := max(tenant.lease, t.Length)
+		if t.mu.Unlock(); isUnwarned(reason) && wait.For(t.ctx, lease) {
+			insist(t.ctx, func() error { return t.voidShared(e) })
+		}
 	})
+}
+
+func isUnwarned(reason string) bool { return reason != reasonExpired && reason != reasonLeft }
+
+// voidShared is for a lease after a fence that came unwarned, when the mount's shared delegations have lapsed.
+// If the term ends first, each is revoked a lease after its recall, or swept.
+func (t *term) voidShared(e paddock.Epoch) error {
+	var group errgroup.Group
+	for p := range paddock.Partition(t.DB.Partitions()) {
+		group.Go(func() error {
+			return t.DB.Update(t.ctx, p, func(tx kv.Tx) error {
+				schema.Put(tx, schema.StandingKey(p, e), &schema.Standing{Fenced: true})
+				return nil
+			})
+		})
+	}
+	return group.Wait()
 }
 
 // fence takes the steps of a fence, and reports false if the term ended first.
@@ -171,7 +192,7 @@ func (t *term) install(e paddock.Epoch, reason string) error {
 		group.Go(func() error {
 			wasWriting := false
 			err := t.DB.Update(t.ctx, p, func(tx kv.Tx) error {
-				schema.Put(tx, schema.StandingKey(p, e), &schema.Standing{Fenced: true, Unwarned: reason != reasonExpired && reason != reasonLeft})
+				schema.Put(tx, schema.StandingKey(p, e), &schema.Standing{Fenced: true, Unwarned: isUnwarned(reason)})
 				for _, receipt := range tx.Scan(schema.ReceiptsOf(p, e), api.MaxSlots) {
 					tx.Delete(receipt.Key)
 				}

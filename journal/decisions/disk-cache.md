@@ -16,3 +16,8 @@ Plain first-in, first-out would let one stream flush everything. So a chunk that
 In `disk-cache-outlasts-its-mount`, a warmed tree of 12 MiB outlasts a stream of 64 MiB in a cache of 32, and a kill of its mount. Nothing has been timed, and no real slow disk has been tried: the test of a hang only fills the slots for reads.
 
 **Next.** The index takes 50 bytes of memory for each chunk, so a cache of several terabytes would need one on disk. It has no metrics.
+
+## First timings
+
+`compare/inputs` on a quiet 32-core machine, before inputs were kept in the kernel's pages. Only one run of three got this far before its time limit, and none reached the reads from a warmed disk, so **what the cache gains is still not measured.**
+`warm` took 2.7 s for 1 GiB and 2,000 small files. Reading that GiB while it filled the cache took 2.4 s, against 1.9 to 4.3 s with no cache, and the small files 4.5 s against 4.1 to 4.6 s.

@@ -57,7 +57,8 @@ Before Linux 6.6 every reader already took a delegation, and gave it back at its
 On Linux 6.18 and later the mount has the kernel forget files that nobody has used for a second, and their pages go with them. An input is spared while its delegation lingers and its record is cached, so its deletion is not delayed.
 
 **An administrator's fence ended a delegation at once,** before a paused or cut-off holder had dropped its pages. That was known of maps, but with inputs far more pages are there for a new map or a `sendfile` to find.
-Such a fence now marks the epoch's standing, and its shared delegations are then revoked as any that ignores a recall. That needs no clock but the leader's own. Exclusive ones still end at once (`fenced-reader-shows-no-old-input`).
+Such a fence now marks the epoch's standing, and its shared delegations stand until the mark is removed, a lease later. That needs no clock but the leader's own.
+At first we only revoked each a lease after its recall, so a mount that had been restarted held up writers for minutes (`restarted-reader-holds-no-input`). That is now left for a change of leader. Exclusive ones still end at once (`fenced-reader-shows-no-old-input`).
 
 `changed-inputs-give-one-state` found a false `EIO` in one local truncation of three. A recall that found no pages gave the delegation back at once, past a read that had been let in and had yet to load any. It now waits for that.
 

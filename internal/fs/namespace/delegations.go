@@ -12,7 +12,7 @@ import (
 
 // A file's exclusive delegation is the Writer in its record, and each shared one is a row of Readers.
 // A delegation is void once this partition refuses its epoch, which can then publish nothing here.
-// But after a fence that came unwarned, a shared one stands until it has been recalled for a lease, or swept.
+// But after a fence that came unwarned, a shared one stands for a lease more (lease/fence.go).
 // While there is a Writer, all Readers are void.
 
 // Delegate sets the caller's delegation. A release succeeds even if the file is gone, and then returns no attributes.
