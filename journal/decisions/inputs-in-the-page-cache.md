@@ -64,10 +64,26 @@ At first we only revoked each a lease after its recall, so a mount that had been
 
 A read that stalls for 2 s without loading a page is still overtaken. If the file is then truncated, that read is short and other loads can give `EIO` until it returns, as [on older kernels](../../docs/races.md#reads).
 
+### What it gains by itself
+
+One run of each on four busy cores of Linux 7.3, by `NO_DISK=1 TEXTURES=4 MEGABYTES=32 SMALL=300 compare/inputs`, with every byte checked. It has not been timed on a quiet machine, nor against MooseFS.
+
+| Seconds | First time, before | First time, after | Three more times, before | Three more times, after |
+|---|---|---|---|---|
+| 128 MiB by 1 MiB | 0.41 | 0.67 | 0.43 to 0.49 | 0.10 |
+| 8 MiB by 4 KiB | 0.20 | 0.14 | 0.07 to 0.20 | 0.010 to 0.016 |
+| 1,200 tiles of 16 KiB | 0.32 | 0.59 | 0.05 to 0.09 | 0.017 to 0.023 |
+| Four headers | 0.012 | 0.029 | 0.001 to 0.007 | 0.001 to 0.004 |
+| 300 small files, which stay direct | 0.21 | 0.21 | 0.07 to 0.10 | 0.08 to 0.10 |
+
+**The first reading was slower in three of four ways.** If a quiet machine confirms that, `largeInputBytes` should go, and large files should also wait for their 16 reads.
+A warm job start makes about 25 reads in place of 120.
+
 ## What was left
 
 - **A reader's `FLUSH`.** It is the only word of a close that ends `fcntl` locks: `fuse_setlk` drops `FL_CLOSE_POSIX`, and `RELEASE` names no owner and comes only at the last close. An open cannot know that no lock will follow, so `FOPEN_NOFLUSH` would keep locks too long.
 - **Unheard reads on Linux 6.1 and 6.12.** On 6.1 a recall would also have to find the threads that sleep in a `sendfile` of the file, and note them in `longReads.steps`. On 6.12 a cached descriptor's splice never asks.
+- **Cold starts.** Each new directory still costs one trip in turn, and each small file two: its extents, and its bytes. Nothing is fetched ahead along a path. A directory that its own mount has just made is not lent for about 10 s.
 - **One poll for each server.** A mount polls each partition in which it holds a delegation, so inputs can cost it 48 calls a second. The cache's polls already share calls.
 - **One look for many recalls.** After a long outage each open input has every thread of the machine looked at.
 - **Logs.** A follower of an input makes each append wait for a recall. So a file must have lain unwritten for 10 s, or have been put in place.
