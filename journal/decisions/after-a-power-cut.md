@@ -50,3 +50,28 @@ The farm's metrics answer it. A mount's requests added up to 58 ms a file, and e
 A create took 26 ms, so each mount made 38 files a second however many writers it had, and 110 mounts made about 4,000. No call queued on the leader, and its commits took 15 ms, on a machine that lost 17% of its time to its host.
 
 So 500 mounts reach 20,000 a second only if a create takes under 25 ms at that rate, and more writers on a mount only add waiting. `compare/farm` runs this load with one.
+
+## On 32 quiet cores, with all the above
+
+Five metadata servers, four block servers and the load shared the machine. Each row is one run unless it gives three, and the host stole 32 to 278 s of processor time in those single runs.
+
+| Load | Result | Aim |
+|---|---|---|
+| One directory, 500 clients without FUSE, one writer each, three runs with under 7 s stolen | 10,927, 12,550 and 12,539 a second; slowest 1% 77 to 97 ms; about 20 cores busy | 30,000 |
+| The same on a noisier host; and with four writers each | 6,879; and 6,414, with a stall of 8 s | |
+| 200 clients at 4,000 files a second; the control leader is killed, and then a block server | The longest stall was 928 ms, with no error. The slowest 1% was over 100 ms even without a fault. | Under 1 s, and 50 ms |
+| Servers on 8 cores; 400 cold clients of 16 writers offer twice the best rate of 3,530 | 2,595 a second, which is 74%. No election or error, but one mount stalled for 27 s. | 90%, and 2 s |
+| 800 clients and 60 partitions; every server is killed, and started a second later | Nothing for 5 s, a trickle for 5 s more, and then the full rate. No error. | |
+| 800 real mounts as an ordinary user, offered 1,000 files a second, cold | **63 to 91 a second,** in two runs, with the processors all but full | 3,000 within 50 ms |
+
+**With four writers in one directory** admission took 53 ms of a commit's 62, and the leader's mutex was held for two thirds of the time. A fifth of that went on looking through the claims at every step, while one of them kept a full window from aging.
+Remembering that claim gave 11,502, 12,120 and 13,996 with one writer, which is no gain that we can show. It was not timed with four, and was left out.
+
+**The 800 mounts are unexplained.** Their profile is flat: `GetAttr` has 19%, `Lookup` 13%, allocation 13%, and the survey of mount tables in `/proc` 7%. That survey may take a hundredth of each mount's time, which is eight cores for 800.
+We guess that at one file a second each mount's loans of attributes have always lapsed, so that every step of every path is a request. A farm's mount makes 50 a second. An earlier release was not run beside it.
+
+## Next
+
+- Run `0d7faa3` beside the present code on 800 mounts of one machine, and count requests for a file.
+- Overload and the flooding mount are as in [fair admission](fair-admission.md). Under overload a probe's second can also lapse for every block server at once, and no arena is lent until the next.
+- In the rehearsal of `compare/farm`, surviving mounts stalled for about 4 s, which is what a dead mount's watch takes to lapse. With a death each minute that may decide the slowest 1%.
