@@ -54,3 +54,24 @@ So `fusedev.HoldsUpCaller` names the requests whose callers are read raw. `execs
 
 **Two looks became cheaper calls.** `capget` says that a caller has no capability, and then its user namespace does not matter. `tgkill` with no signal confirms that a thread is still in the process where it was last found.
 The file of `TestOrdinaryWorkCostsNoMoreThanItDid` went from 24 looks to 17. We did not time these apart from the raw reads.
+
+## A second round, at `e159021d`
+
+That has the looks above, kept ACLs and inputs, fewer calls for busy directories, and two more changes of this kind. The notice that follows an ACL is a raw call, and the worker that finished last gets the next request or call.
+The runs were in turn, of 7 s, with 512 MiB of textures. The first run in each of the first two rows had 4% and 7% stolen, and the others under 2%. None had an error or a wrong answer.
+
+| | Files/s | Mounts' ms for a file | Their sleeps | |
+|---|---|---|---|---|
+| As it is | 1,560; 2,038; 1,943 | 7.8; 6.6; 6.7 | 43; 32; 34 | |
+| Without those two changes | 1,585; 1,966 | 7.9; 7.0 | 60; 53 | They were not timed apart. The rate is within the noise. |
+| Profile-guided optimization | 1,880; 2,166; 1,996 | 6.7; 6.2; 6.6 | 34; 33; 33 | Within the noise, so not worth a stored profile |
+| Mounts held to one processor | 2,024; 2,193 | 6.3; 6.3 | 37; 28 | A node that streams frames needs more |
+| MooseFS | 2,034; 2,478 | 4.2; 3.9 | 91; 87 | |
+
+**The aim is missed: the median is 0.86 times MooseFS's.** A file still takes 11 ms of the machine, 69 requests and 29 looks.
+
+## What is next
+
+- 29 requests for ACLs and 15 for attributes are still two thirds of a file's requests, and so about 4 ms. The top directory accounts for about 14. Count the rest by node under this load, since the test of costs has no busy directory.
+- The mount's Go code has no hot spot. It makes 27 allocations for a request, and three timers for a call.
+- A mount that has grown to two processors returns to one only below 0.47 of a core, which is about what this load takes. A better rule could gain up to 5%.
