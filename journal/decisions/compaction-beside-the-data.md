@@ -68,6 +68,8 @@ With `--memory 32MiB` a disk stayed at 15 to 19 MiB through ten minutes and 40,0
 
 ## What is left
 
+[A later entry](costs-at-a-petabyte.md) takes up some of these.
+
 1. The slowest 1% beside background compaction, a drain, a restart or the scrubber has not been timed.
 2. A run of the farm with files that are kept, on small disks.
 3. In one torture, with drains and older metadata disks on a machine whose load was over 200, the cluster took 59 s to be whole. We did not find why.

@@ -59,6 +59,8 @@ None of the rejected ones was built.
 
 ## What is left
 
+[A later entry](costs-at-a-petabyte.md) takes up some of these.
+
 1. A start replays the whole journal. That took 1.0 s for each terabyte, and takes 0.6 now that it queues no cell for its padding, and has short cuts for pieces that come in order (`BenchmarkStart`).
    At 20 TB that is 12 s, so the aim of 10 s is missed. The cure is still a checkpoint that is loaded an arena at a time. It was not built.
 2. A restart reads the record of each of the server's arenas twice, about 37,000 at the farm. That was not timed. A list from the server, compared first, would spare most of them.

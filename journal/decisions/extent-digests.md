@@ -15,7 +15,7 @@ The scan is left for one job, which is to recount a partition's digests. It take
 Among 36,000 and 360,000 files of a studio's sizes, a death read no extent, and was swept in 1.9 s at both. The metadata servers used 0.3 and 0.8 CPU-s meanwhile, of which 0.2 and 0.3 is idling.
 Among 0.36 and 3.6 million tiny files they used 0.9 and 2.3 CPU-s, with one call for each partition at both. **So the aim of 1.5 times is not shown in CPU.**
 Eight deaths at once cost no more than one, 0.7 and 2.3, so what grew is probably other work, such as the comparison of replicas. We did not profile it.
-That is one run each on a busy machine. We did not run 2 and 20 million files.
+That is one run each on a busy machine. We did not run 2 and 20 million files. [A later entry](costs-at-a-petabyte.md) does, and finds another cause.
 
 ## Options
 
