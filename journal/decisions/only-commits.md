@@ -20,7 +20,15 @@ These are counts for one file, as a member of a group in trees of mode 2770. The
 | A look-up's attributes serve the rest of its system call | Render: `GetAttr` 0.86 to 0.72. `du`: 0.21 to 0.06. |
 | A publication takes along the times that `tar` and `cp` set before the close | Untar: 2.89 changes to 2.00. `cp -a`: 4.00 to 3.11. |
 
-BENCH
+**On one machine the first two steps gain no speed, and cost CPU.** These are three runs of each in turn, flat out, with 32 mounts on 32 cores, of 8 s after 10 s.
+
+| | Files a second | Calls a file | Requests a file | The host's CPU for a run, s | Stolen, s |
+|---|---|---|---|---|---|
+| Before (`8b64b4a6`) | 1,438, 1,875, 2,059 | 7.5, 7.5, 7.6 | 71, 73, 73 | 433, 484, 496 | 22.9, 2.5, 0.2 |
+| After (`dab644cb`) | 1,803, 1,945, 2,051 | 5.8, 5.7, 5.6 | 75, 74, 74 | 508, 525, 537 | 1.1, 1.0, 0.3 |
+
+The two quietest runs have the same rate, and the later build used 8% more CPU. It makes three more looks in `/proc` for each file, which does not explain all of that, and we did not profile it.
+We kept the steps because a call costs little on loopback and 2.3 ms on a network, where two fewer should save about 4 ms a file. That has not been measured. The last three steps were not timed.
 
 What a render file still waits for is its commits, the task's own `stat` of a directory that others are changing (0.65), and cold names.
 
@@ -48,13 +56,14 @@ Holdings now have a model, `model/holding.pml`, in which each of six safeguards 
 | Longer loans | A loan must end 0.5 s before its window, of which 2 to 3 s are left. Only a longer window helps, and a dead mount would stall writers for that long. |
 | Wait longer for a change to take an intent's removal along | It would save up to 0.3 commits a file, for which nobody waits. But a node's death would mark more whole files as incomplete, in proportion. |
 
-So the aim of 27 requests is missed: a render file takes about 65.
+So the aim of 27 requests is missed: a render file takes 65 to 75.
 
 An idle mount that had used 48 partitions on three servers made about 9 calls a second on a busy machine: 5.8 polls, 2 renewals and one witness call. The aim of 5 is missed, and nothing was changed for it.
 Shared polls probably split when one misses the 2 ms in which they gather. We did not find what raises a roll each second, which causes the second renewal.
 
 ## Next
 
+- Profile the added CPU, and try a shorter `maxTryPause`, since a directory whose inputs are replaced is now lent later.
 - `rsync -a` makes 9.4 calls for each name. Its `fchmod` through a read-only descriptor takes and returns a delegation, and the return keeps the holding from answering the rename's look-up.
 - Nothing of a holding is lent to the kernel. That is 7.6 of an untar's 17 requests for each name.
 - `rm -r` has each directory's entry and record granted just before it removes them.
