@@ -68,3 +68,34 @@ The two old records cannot be judged again, but have the same shape.
 
 **The second is a false error of the product.** That worker was waiting in a create on another mount throughout the rejoin. Its next create had the same arguments and the same place in the program, so the mount took it for the old call.
 `task-on-another-mount-writes-after-a-rejoin` shows it, and is listed as open.
+
+## Seeds 7301 to 7308
+
+Each ran once, for two minutes or a little less, on the newest code of its moment. **None lost anything or gave a wrong answer.** Only one held outright. The others failed by needless errors, nearly all after a mapper's death, which is an open bug.
+
+| Seed | Build | Form | Calls | Faults | Needless errors after a mapper's death | Other needless errors |
+|---|---|---|---|---|---|---|
+| 7301 | `8b64b4a6` | The authority is away | 56,446 | 38 | 5 | 0 |
+| 7302 | `875d03c4` | Power cuts and old disks, and the authority is away | 46,945 | 40 | 1 | 0 |
+| 7303 | `d1f50aaa` | Only permissions, lent directories, inputs and names, harder | 95,005 | 32 | 0 | 0 |
+| 7304 | `7950645f` | Five metadata servers, rebuilds and two backups | 55,498 | 31 | 10 | 0 |
+| 7305 | `6d179076` | As 7302 | 50,065 | 55 | 4 | 0 |
+| 7306 | `9a855c93` | Tasks are killed too | 55,465 | 29 | 1 | 0 |
+| 7307 | `e147374e` | The default | 63,324 | 29 | 6 | 2 |
+| 7308 | `e4e534e4` | Power cuts beside every other fault | 46,151 | 36 | 5 | 1 |
+
+One error of 7307 is an `EROFS` for a worker that had waited in the same call on another mount, as in 7207. The other is an `EINTR` from a directory's rename that took 5.8 s. That of 7308 is an `EIO` from `msync`. **We traced neither of those two.**
+
+### Beside the recorder
+
+Scripts that compare a cluster with a model found no loss and nothing stale. They are not in this repository.
+
+| Subject | Build | What ran |
+|---|---|---|
+| Healing and compaction | `3b7a74c` | 24 faults, with empty and old block disks, beside overwrites and open unlinked files. One run, in which only 2 MB were compacted. |
+| Snapshots | `4390c190` | 56 snapshots of a changing tree, with `diff`, the off-site copy, kills and compaction |
+| ACLs | `3b7a74c`, `875d03c4` | About 1,800 changes, read at a bind mount's top, under elections. The later run also paused the mount. |
+| Inputs in the page cache | `ef851a2f`, `7950645f` | Plain reads after each kind of change, on mounts that were paused, cut off or fenced. Some ran on Linux 6.1 too. They missed the stale pages after an administrator's fence that `6d179076` mends. |
+| Names and attributes | `ef851a2f`, `6d179076` | 3,119 changes, compared with tmpfs |
+
+`6d179076` kept a restarted mount's inputs from their writers for longer than the promised 15 s. `restarted-reader-holds-no-input` showed that, and holds since `e4e534e4`.
