@@ -468,3 +468,11 @@ All 1,014 cases that run on Linux 7.3 ran once, eight at a time. The 18 that nee
 
 On an emulated 6.1, `stopped-mount-maps-no-old-input` and `bound-directory-shows-a-first-acl` held. The cases of a killed mount, an aborted one and the seek ran out of time there.
 `short-pause-spares-a-mount-with-many-stores` gave `EIO` from `msync` in one run of four after its fix. Its log was not kept.
+
+## Speed work and the losses that remain
+
+Speed work began once the five listed losses had been given ends, and two regressions of those ends were mended. It did not wait for what that work had turned up, which is still open:
+a stopped mount's own lost stores, maps under an exclusive delegation after an administrator's fence, and an unseen write whose request cannot be found. **They go ahead of further speed work.**
+For half an hour inputs in the page cache widened the second of these, until `6d179076`.
+
+The checks failed at `de8b12e8`, beside eight other builds, because seed 62 of `sim/features` ran out of its two minutes. It needs 22 s of CPU, and passed three times of three alone. The load that takes snapshots was then bounded, which changes what those seeds do.

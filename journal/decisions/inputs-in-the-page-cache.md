@@ -87,3 +87,16 @@ A warm job start makes about 25 reads in place of 120.
 - **One poll for each server.** A mount polls each partition in which it holds a delegation, so inputs can cost it 48 calls a second. The cache's polls already share calls.
 - **One look for many recalls.** After a long outage each open input has every thread of the machine looked at.
 - **Logs.** A follower of an input makes each append wait for a recall. So a file must have lain unwritten for 10 s, or have been put in place.
+
+## On a quiet machine
+
+`NO_DISK=1 TEXTURES=8 SMALL=1000 compare/inputs` ran on 32 cores with Linux 6.18, in turn at `8b64b4a6` and `68052639`, with no time stolen. Other changes lie between the two.
+
+| Seconds | First time: before | After | Fourth time: before | After |
+|---|---|---|---|---|
+| 512 MiB by 1 MiB | 2.25 / 0.97 / 1.01 | 1.08 / 1.16 / 1.10 | 1.03 / 0.79 / 0.95 | 0.35 / 0.33 / 0.37 |
+| 32 MiB by 4 KiB | 1.37 / 1.17 / 1.37 | 0.23 / 0.26 / 0.26 | 1.08 / 1.10 / 1.04 | 0.04 / 0.04 / 0.04 |
+| 2,400 tiles of 16 KiB | 1.14 / 1.14 / 1.14 | 1.26 / 1.51 / 1.48 | 1.17 / 0.87 / 1.02 | 0.04 / 0.04 / 0.04 |
+| 1,000 small files | 1.64 / 1.67 / 1.54 | 1.23 / 1.95 / 1.46 | 1.32 / 1.05 / 1.02 | 1.04 / 0.94 / 1.15 |
+
+A first stream is a tenth slower and first tiles three tenths, and everything that is read again or in small steps is 3 to 27 times as fast. So large files keep their delegation from the first open. Small files gain nothing.

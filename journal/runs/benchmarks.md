@@ -38,3 +38,20 @@ Paddock (`e046175`) and Debian's MooseFS took turns on one virtual machine that 
 Each had 32 mounts with 4 writers each, which ran as root, for 10 s a load. A turn was this, with either name, and drew its own seed:
 
     sudo SYSTEMS=Paddock LOADS="render jobstart" ROUNDS=1 compare/run
+
+## At `d6a3950`, as an ordinary user
+
+**Both aims are missed.** Every run is given, in order. The host withheld much processor time from the first two rounds, so the ratios are those of the third, which was quiet. No system gave an error or a wrong answer.
+
+| | Paddock | MooseFS | Ratio | Aim | The last release, `0d7faa3` |
+|---|---|---|---|---|---|
+| Main job, files/s | 1,415 / 1,473 / 1,892 | 552 / 2,094 / 2,434 | **0.78** | 3 | 753 / 654 / 1,072 |
+| its slowest 1%, ms | 160 / 142 / 107 | 602 / 97 / 81 | | | 278 / 295 / 176 |
+| Job start, tasks/s | 131 / 202 / 219 | 111 / 344 / 346 | **0.63** | 4 | 67 / 92 / 80 |
+| its slowest 1%, ms | 3,238 / 2,764 / 2,359 | 1,438 / 494 / 524 | | | 3,794 / 1,860 / 2,819 |
+| Processor time that the host withheld, s | 178 / 89 / 3 | 384 / 10 / 2 | | | 261 / 242 / 42 |
+
+Paddock (`d6a3950`), Debian's MooseFS and the last release took turns on one virtual machine that ran nothing else, with 32 cores of an AMD EPYC.
+Each had 32 mounts with 4 writers each, which ran as an ordinary user in trees of mode 2770, for 10 s a load. A turn was this, with each name, and drew its own seed:
+
+    sudo SYSTEMS=Paddock LOADS="render jobstart" ROUNDS=1 compare/run
