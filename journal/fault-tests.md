@@ -476,3 +476,8 @@ a stopped mount's own lost stores, maps under an exclusive delegation after an a
 For half an hour inputs in the page cache widened the second of these, until `6d179076`.
 
 The checks failed at `de8b12e8`, beside eight other builds, because seed 62 of `sim/features` ran out of its two minutes. It needs 22 s of CPU, and passed three times of three alone. The load that takes snapshots was then bounded, which changes what those seeds do.
+
+## A slow refill
+
+`thinned-archive-heals` failed once after `f308324e`, on cores that it shared with a soak: block1 held all its 54 MiB, and was still catching up after 60 s. That commit retires crowded arenas, so it may be the cause.
+Later runs, with and without it, were stopped before their verdicts.
