@@ -481,3 +481,8 @@ The checks failed at `de8b12e8`, beside eight other builds, because seed 62 of `
 
 `thinned-archive-heals` failed once after `f308324e`, on cores that it shared with a soak: block1 held all its 54 MiB, and was still catching up after 60 s. That commit retires crowded arenas, so it may be the cause.
 Later runs, with and without it, were stopped before their verdicts.
+
+## Two transcripts that depended on the order of goroutines
+
+`TestTranscripts` of `vfs` failed in the checks at `c104cd08`. In 480 runs, `input-loses-its-delegation` then failed 14 times and `write-through-pages-without-room` 4 times. Each starts a recall beside the call that is being written down, and either could speak first.
+The fake kernel's loads and locks now take a moment of virtual time, which settles the order. The first transcript gains the recall's own `expire`, and no other line of any changed. None of 3,840 runs has failed since.

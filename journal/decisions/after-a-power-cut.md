@@ -75,3 +75,17 @@ We guess that at one file a second each mount's loans of attributes have always 
 - Run `0d7faa3` beside the present code on 800 mounts of one machine, and count requests for a file.
 - Overload and the flooding mount are as in [fair admission](fair-admission.md). Under overload a probe's second can also lapse for every block server at once, and no arena is lent until the next.
 - In the rehearsal of `compare/farm`, surviving mounts stalled for about 4 s, which is what a dead mount's watch takes to lapse. With a death each minute that may decide the slowest 1%.
+
+## Four hundred mounts wait for their first arenas
+
+`MOUNTS=400 WRITERS=1 TEXTURES=256MiB LOADS=render compare/run` ran flat out on 32 cores, with 2 to 5 s stolen from each run.
+
+| | Files/s | Slowest 1%, s | Mean close, ms |
+|---|---|---|---|
+| `0d7faa3` | 492 / 560 / 522 | 2.1 / 1.8 / 2.0 | 59 / 45 / 46 |
+| `c104cd08`, in turn with it | 706 / 782 / 748 | 8.4 / 10.2 / 9.1 | 268 / 238 / 200 |
+| `3b7a74cb`, later | 559 / 572 / 637 | 13.5 / 6.9 / 7.4 | 318 / 154 / 161 |
+
+**The tail has regressed.** `98c292b`, on a busier host, had closes of 72 to 80 ms, so it came between that and `3b7a74cb`. The slow closes wait for their publication, and the servers' metrics say where:
+`TakeArena` took 1.2 to 4.1 s on average over some 600 calls, while `block.Open` and the fair queue took almost nothing. We have not found why. Look first at the orders that `term.take` queues, and at what their transaction conflicts with.
+Every mount takes a new arena each minute, so this must be mended before a farm is run.
