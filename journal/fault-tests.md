@@ -486,3 +486,4 @@ Later runs, with and without it, were stopped before their verdicts.
 
 `TestTranscripts` of `vfs` failed in the checks at `c104cd08`. In 480 runs, `input-loses-its-delegation` then failed 14 times and `write-through-pages-without-room` 4 times. Each starts a recall beside the call that is being written down, and either could speak first.
 The fake kernel's loads and locks now take a moment of virtual time, which settles the order. The first transcript gains the recall's own `expire`, and no other line of any changed. None of 3,840 runs has failed since.
+A second reader found it as strict, and neither order a bug. The order in which the load goes first is no longer exercised.

@@ -252,7 +252,7 @@ func (w *world) fault(ctx context.Context, index uint64) error {
 	w.with(func() { w.locked[index] = true })
 	page := make([]byte, pageBytes)
 	_, err := w.file.Load(ctx, reader, index*pageBytes, page, func() (int, error) {
-		time.Sleep(1) // a real load takes time, so a recall that it has begun gets under way first
+		time.Sleep(time.Nanosecond) // a real load takes time, so a recall that it has begun gets under way first
 		w.say("load", index, "at size", locked(w, func() uint64 { return w.kernelSize }))
 		w.with(func() { w.until(func() bool { return !w.silent }) })
 		return copy(page, "bytes"), nil
