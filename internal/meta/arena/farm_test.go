@@ -57,6 +57,7 @@ type farm struct {
 	pieces []schema.Piece
 	// tooFewHosts applies from the metadata server's next start.
 	tooFewHosts bool
+	toll        toll
 }
 
 func inFarm(t *testing.T, servers, copies int, test func(*farm)) {
@@ -96,7 +97,7 @@ func (f *farm) startMeta() {
 	pool, server := wire.NewPool(node), wire.NewServer(node)
 	s, err := store.Open(f.Context(), store.Config{
 		Name: "meta1", Filesystem: "test", Founders: []store.Member{{Name: "meta1", Addr: "meta1"}},
-		Partitions: partitions, Replicas: 1, Pool: pool, Server: server, FS: f.metaFS, Dir: "data", Log: quiet,
+		Partitions: partitions, Replicas: 1, Pool: pool, Server: server, FS: f.metaFS, Dir: "data", Log: quiet, Gate: &f.toll,
 	})
 	f.expect(err, nil)
 	f.metrics = prometheus.NewRegistry()

@@ -122,6 +122,8 @@ type term struct {
 	*Manager
 	ctx    context.Context
 	orders chan *order
+	// tallyOrders go to tallyLoop.
+	tallyOrders chan tallyOrder
 	// reloading admits one reload of the fleet at a time, so that an older never follows a newer.
 	reloading chan struct{}
 	healer    healer
@@ -154,7 +156,7 @@ type term struct {
 
 func (m *Manager) lead(ctx context.Context) {
 	t := &term{
-		Manager: m, ctx: ctx, orders: make(chan *order), reloading: make(chan struct{}, 1),
+		Manager: m, ctx: ctx, orders: make(chan *order), tallyOrders: make(chan tallyOrder), reloading: make(chan struct{}, 1),
 		refusals: rate.Sometimes{Interval: refusalPause},
 		keeper:   newKeeper(m.Store.Partitions()),
 		healer:   healer{wanted: wait.NewBell(), scanned: make(chan struct{}), mayLookOver: lookOverCopies},

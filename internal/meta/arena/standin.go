@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
-	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A server that returns on another disk may have a new one, or only the mount point of one that is late. What is written
@@ -80,18 +80,44 @@ func (m member) noteDisk(s *schema.BlockServer) {
 	}
 }
 
+// A tallyOrder asks for a server's tally to be stored now.
+type tallyOrder struct {
+	server member
+	done   chan error
+}
+
 // tallyLoop stores how far each disk has got. Another disk is noted only once it has caught up.
+// Nothing else stores tallies. A transaction for each tenure that ends would conflict with all the others, and with lendLoop.
 func (t *term) tallyLoop() {
 	isNoted := func(m member) bool {
 		return m.said.Boot == 0 || !m.sameDisk() || m.isUnchecked() || m.said.Tally == m.record.Tally && !m.wentBack()
 	}
 	var earlier lending
-	for wait.For(t.ctx, tallyPause) {
-		if unnoted := slices.DeleteFunc(t.fleet(), isNoted); len(unnoted) > 0 {
-			if latest, err := t.storeTallies(unnoted, earlier); err == nil { // or the next round tries again
-				earlier = lending{latest, time.Now()}
+	for due := time.After(tallyPause); ; {
+		select {
+		case first := <-t.tallyOrders:
+			t.answerTallyOrders(withWaiting(first, t.tallyOrders))
+		case <-due:
+			if unnoted := slices.DeleteFunc(t.fleet(), isNoted); len(unnoted) > 0 {
+				if latest, err := t.storeTallies(unnoted, earlier); err == nil { // or the next round tries again
+					earlier = lending{latest, time.Now()}
+				}
 			}
+			due = time.After(tallyPause)
+		case <-t.ctx.Done():
+			return
 		}
+	}
+}
+
+func (t *term) answerTallyOrders(orders []tallyOrder) {
+	servers := map[string]member{}
+	for _, o := range orders {
+		servers[o.server.name] = o.server
+	}
+	_, err := t.storeTallies(slices.Collect(maps.Values(servers)), lending{})
+	for _, o := range orders {
+		o.done <- err
 	}
 }
 
@@ -117,14 +143,19 @@ func (t *term) catchUpTallies(names []string) error {
 	began := time.Now()
 	return errors.Join(inParallel(names, func(_ int, name string) error {
 		t.probe(t.ctx, name)
-		switch m := t.member(name); {
+		m := t.member(name)
+		switch {
 		case m.upAt.Before(began) || m.isUnchecked():
 			return fmt.Errorf("%s has yet to show which disk it is on", name)
 		case !m.sameDisk() || m.said.Boot == m.record.TallyBoot && m.said.Tally <= m.record.Tally:
 			return nil
-		default:
-			_, err := t.storeTallies([]member{m}, lending{})
-			return err
+		}
+		o := tallyOrder{m, make(chan error, 1)}
+		select {
+		case t.tallyOrders <- o:
+			return <-o.done
+		case <-t.ctx.Done():
+			return paddock.ErrNotLeader
 		}
 	})...)
 }
