@@ -53,5 +53,5 @@ The servers' timers and sizes were compared with the constants in the code by re
 
 ## Seen in the product
 
-As a refill ends, one `paddock status` can list no problem and an empty `catching_up`, and yet give a margin of 0. It did so in six of six tries, for the one call that was under way at the end.
+As a refill ends, one `paddock status` can have an empty `catching_up`, and yet give a margin of 0. It did so in six of six tries, for the one call that was under way at the end.
 The margin is the cautious figure, and the next call is right. With the refill slowed to 8 MiB/s, `catching_up` named the emptied server until it was full, in three of three.
