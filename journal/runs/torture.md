@@ -54,7 +54,7 @@ The longer runs since then, with every kind of fault unless stated. [journal/bug
 
 ## What holds each finding of the audit
 
-These are the [findings](../../audit/report.md#findings) that changed the code or a rule. [The journal](../decisions/torture.md#can-it-fail) shows that the torture fails without the fixes of 1, 6, 8, 10 and 12.
+These are the [findings](audit.md#findings) that changed the code or a rule. [The journal](../decisions/torture.md#can-it-fail) shows that the torture fails without the fixes of 1, 6, 8, 10 and 12.
 
 | | Finding | In the torture | Directed test |
 |---|---|---|---|

@@ -1,5 +1,7 @@
 # What the audit found
 
+These are runs of [the audit](../../audit/) on older commits, and "now" means at the time of the last. The reviews and manual checks that they mention were made by models.
+
 The last code checked is **ad0f61f**: [on separate machines](#on-separate-machines-with-power-loss) through 95 losses of power and [two salvages](#a-lost-majority), and on one machine with the usual faults and the upkeep faults once each.
 No promise was found broken, and nothing was run twice. Much is [not checked](#what-is-not-checked).
 
@@ -154,7 +156,7 @@ Power was lost 137 times: 37 times on one machine, 57 on two, 39 on all eight se
 **Part A was first judged to break `no error` 536 times.** The file of faults was wrong. It ended a killed mount's fault 2 s after the kill and 3 s before its restart,
 since `status` calls a dead mount live until its lease ends. The fault now lasts until the mount's next epoch is live and the cluster whole, which was 7 s. The same record was judged again.
 Somebody else has since checked that. All 536 were `ENOTCONN` on the killed mount, and the last ended 5.2 s after the kill, as its successor began to answer. The record also passes with the fault ending there.
-No other line of the file changed, and the fault ends as in [cluster.go](cluster.go), after four good answers in a row. The script does not itself fail a cluster that takes over two minutes to get there.
+No other line of the file changed, and the fault ends as in [cluster.go](../../audit/cluster.go), after four good answers in a row. The script does not itself fail a cluster that takes over two minutes to get there.
 
 At **4103fe0**: 3 metadata servers, 3 block servers and 2 nodes with three mounts each, on eight machines, with 16 partitions and the scrubber running throughout.
 The load ran for almost six minutes. Each loss of power dropped unsynced writes.
@@ -163,7 +165,7 @@ The load ran for almost six minutes. Each loss of power dropped unsynced writes.
 2. A metadata server and a node were cut off together for 16 s. Then nothing from a metadata server and a block server arrived for 8 s.
 3. All six servers lost power, while the mounts went on.
 4. A metadata server and a block server lost power, and came back on older disks. Another two came back on empty ones.
-5. The metadata servers were cut off from each other for 10 s. Then came [`amnesia`](README.md#the-promises), by loss of power.
+5. The metadata servers were cut off from each other for 10 s. Then came [`amnesia`](../../audit/README.md#the-promises), by loss of power.
 6. A node lost power.
 7. All six servers lost power just after `scrub --repack` was started, and again 3 s into their recovery.
 8. All eight machines lost power, twice, the second time with a mount paused.
@@ -177,7 +179,7 @@ Of three earlier runs with fewer faults, those at 4e69b47 and 473561f broke no r
 
 ### A lost majority
 
-At ad0f61f, last of all, [the runbook](../docs/runbooks/meta-majority-lost.md) was followed twice after a loss of power on all four metadata servers. Each time `meta2` came back on an older disk, and was salvaged first.
+At ad0f61f, last of all, [the runbook](../../docs/runbooks/meta-majority-lost.md) was followed twice after a loss of power on all four metadata servers. Each time `meta2` came back on an older disk, and was salvaged first.
 
 | | `meta1` lost, with idle mounts | `meta1` and `meta4` lost, under load |
 |---|---|---|
@@ -194,18 +196,18 @@ It also left 27 renamed files under two names, and 29 entries in `/lost+found`. 
 
 | | What | Now |
 |---|---|---|
-| 1 | `stat` gave a stale size while a truncation was under way on the same mount: 119 of 9,884 tries. | Narrowed: none of 4,543 at 520e282. [posix.md](../docs/posix.md#reading) admits the instant that is left, and the judge does not excuse it. |
+| 1 | `stat` gave a stale size while a truncation was under way on the same mount: 119 of 9,884 tries. | Narrowed: none of 4,543 at 520e282. [posix.md](../../docs/posix.md#reading) admits the instant that is left, and the judge does not excuse it. |
 | 2 | Renaming a busy directory held up changes to unrelated files for 1.2 s. | Fixed in be35aa8 |
 | 3 | `paddock bench frames` refused `--rate`. | Fixed in 9799417 |
 | 4 | Removing a tree that was in steady use took 9 s. | Not fixed; the README says so. |
-| 5 | Deleting a file that a frozen mount had cached held up publishing in the same directory for up to 3.1 s. | Not fixed; [caching.md](../docs/caching.md#what-it-costs) says so. |
+| 5 | Deleting a file that a frozen mount had cached held up publishing in the same directory for up to 3.1 s. | Not fixed; [caching.md](../../docs/caching.md#what-it-costs) says so. |
 | 6 | Two racing renames of a directory both succeeded. This was found by reading the code, and not by the audit's load. | Fixed in 2c7473e. A loser whose kernel holds a stale target is untested. |
-| 7 | After an outage of 12 s, calls on shared subjects took up to 33.9 s. | [Fixed](../journal/bugs/before-f7c9a75.md#an-outage-was-followed-by-a-second-wait-as-long) |
-| 8 | `open` with `O_CREAT` gives `ESTALE` if another node makes the name a symbolic link meanwhile: 120 of 3,335 tries in a tight loop, at 05a37c9. | **Narrowed** in a64401e and 6eb101a: none of 12,247 in that loop. The scramble met it once in the eight runs since. [posix.md](../docs/posix.md#names-and-attributes) admits it, and the judge does not excuse it. |
+| 7 | After an outage of 12 s, calls on shared subjects took up to 33.9 s. | [Fixed](../bugs/before-f7c9a75.md#an-outage-was-followed-by-a-second-wait-as-long) |
+| 8 | `open` with `O_CREAT` gives `ESTALE` if another node makes the name a symbolic link meanwhile: 120 of 3,335 tries in a tight loop, at 05a37c9. | **Narrowed** in a64401e and 6eb101a: none of 12,247 in that loop. The scramble met it once in the eight runs since. [posix.md](../../docs/posix.md#names-and-attributes) admits it, and the judge does not excuse it. |
 | 9 | A change of leader starts a dead mount's lease again. With the leader killed 8 s after the mount, the fence took 18.8 s at 05a37c9, where 15 s is the aim. Changes to what such a mount had cached have waited 7.7 s, not 4 s. | **Not fixed;** the documents now say so. |
 | 10 | A `rename` whose source is gone gave `EISDIR`, not `ENOENT`, with no fault. | Fixed in 60a4559: the recorded calls failed 40 times of 40 before, and none of 40 after. |
 | 11 | After a mount had been cut off and fenced, a file that it had open for reading gave `ESTALE`, still 0.2 s after the cluster was whole. | **The rule was wrong**, and [has been replaced](#the-rule-that-was-replaced). |
-| 12 | After rot in its journal, a block server restarts with wrong bytes that it takes for held. It logs nothing, and `catching_up` empties, though [data.md](../docs/data.md#limits) says that it is refilled. Until a reader or the scrubber meets them, those pieces have one sound copy: 1,940 of them with seed 26010. No reader got wrong bytes. | Fixed in afb55d2 and 3341bab. Where a full disk leaves no room to rewrite the journal, [data.md](../docs/data.md#on-the-disk) says that the server refuses a disk with such damage. The audit does not try that. |
+| 12 | After rot in its journal, a block server restarts with wrong bytes that it takes for held. It logs nothing, and `catching_up` empties, though [data.md](../../docs/data.md#limits) says that it is refilled. Until a reader or the scrubber meets them, those pieces have one sound copy: 1,940 of them with seed 26010. No reader got wrong bytes. | Fixed in afb55d2 and 3341bab. Where a full disk leaves no room to rewrite the journal, [data.md](../../docs/data.md#on-the-disk) says that the server refuses a disk with such damage. The audit does not try that. |
 | 13 | `scrub --repack`, which was said to run at full speed, took 42 s for 6,400 files of 9 KB on idle separate machines, 3 ms apart. It had not finished 107,000 files of all sizes after 300 s, nor 82,000 at a56a2ff. | **Much faster** since f6f0445. At ad0f61f, on idle machines 3 to 5 ms apart, 6,400 such files took 4.0 s and 80,000 took 37 s. 144,000 files of all sizes, with 2.8 GB, took 285 s of the 300 allowed. All were read back. |
 
 Finding 12, with no load:
@@ -229,9 +231,9 @@ Finding 10, in an empty directory, through mounts A and B:
 ## The rule that was replaced
 
 The judge excused a hurt mount's errors only until the cluster was whole. But a fence must free what its mount held, and an unlinked file that has been freed cannot
-come back. The error is no wrong answer, it falls on the fenced mount alone, and [posix.md](../docs/posix.md#reading) states it.
+come back. The error is no wrong answer, it falls on the fenced mount alone, and [posix.md](../../docs/posix.md#reading) states it.
 
-So 1798126 allows [that one error](README.md#the-promises) to outlast a fault. A review by somebody else found the new rule too loose where faults overlap, and a95dcf3 tightened it.
+So 1798126 allows [that one error](../../audit/README.md#the-promises) to outlast a fault. A review by somebody else found the new rule too loose where faults overlap, and a95dcf3 tightened it.
 Both records of 4103fe0 were then judged again, with the same verdict. The rule is as strict as the old one in all else, except that in a scramble it cannot tell whether the file still had a name.
 
 A second review found that a95dcf3 closes the first one's three cases, and loosens nothing in the judge. It left a gap in the recorder: after `ESTALE`, a held file's name is looked up
@@ -286,14 +288,14 @@ Not tried: systemd, fstab, `compare/`, `make test` and the rest of `make check`.
 
 ## What is not checked
 
-[README.md](README.md#the-promises) has a list: above all the rates and times of the target, and the refusal of a write by token. These promises are not checked either:
+[README.md](../../audit/README.md#the-promises) has a list: above all the rates and times of the target, and the refusal of a write by token. These promises are not checked either:
 
 - **Durable:** the syncs of any code after ad0f61f, since SIGKILL loses no unsynced write.
 - **Linearizable:** mounts with `--no-cache`, other than one at ad0f61f, and that directories moved into each other at once make no loop.
 - **Fenced:** a mount whose clock jumps, `fcntl` locks, and that a fenced mount's writers keep failing.
 - **Honest:** that a call fails with `EIO` after `--patience`, and that a partition without a majority stops only the calls that need it.
 - **Repairable:** most kinds of repair, and a repair that is killed. fsck had something to mend only after a salvage.
-- **No amnesia:** more than three replicas, and the [known gap](../docs/store.md#no-amnesia). Every copy that lacked only its last second was noticed, and all other servers were up then.
+- **No amnesia:** more than three replicas, and the [known gap](../../docs/store.md#no-amnesia). Every copy that lacked only its last second was noticed, and all other servers were up then.
   So these runs do not show that such a copy cannot outvote a running replica, nor what follows `confirmed changes are lost`.
 - In a salvage: `vouch`, a survivor that was draining or lost, doing without a later copy, and an older copy of partition 0.
 - A block server on a raw device, or on a host whose disk is full. So these runs meet neither case, though the code for both has changed lately.
