@@ -51,6 +51,14 @@ Thirty files of 2 MiB matched their checksums after the lost disks, the restore 
 A script compared every link, anchor, test name, source file, flag, metric, JSON field and quoted message in the manual with the tree and with `--help`. It found none missing.
 The servers' timers and sizes were compared with the constants in the code by reading. Those of the mount, and the measured figures, were not checked.
 
+## What else changed
+
+[docs/walkthrough.md](../../docs/walkthrough.md) names each call of a create, a fence, a rebuild and fsck. The servers' `method` labels showed all of those names in a second run on the same hosts,
+but for `block.Mend`, `check.Mend` and `Locate`, which that run did not need. It also followed the runbooks to add a block server and a metadata server, to remove a killed block server, and to `release` a mount.
+
+Sentences whose subject the reader had to guess were rewritten in most pages, and the manual grew from 55,000 words to 59,000. No second reader has tried the new text.
+The audit's record of its runs moved from `audit/` to [audit.md](audit.md), since it is a history.
+
 ## Seen in the product
 
 As a refill ends, one `paddock status` can have an empty `catching_up`, and yet give a margin of 0. It did so in six of six tries, for the one call that was under way at the end.
