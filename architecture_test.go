@@ -61,7 +61,7 @@ func TestArchitectureListsEveryPackage(t *testing.T) {
 }
 
 func TestArchitectureNamesOnlyFilesThatExist(t *testing.T) {
-	for _, named := range regexp.MustCompile("`([a-z/]+\\.go)`").FindAllStringSubmatch(architecture(t), -1) {
+	for _, named := range regexp.MustCompile("`([a-z_/]+\\.go)`").FindAllStringSubmatch(architecture(t), -1) {
 		if _, err := os.Stat(path.Join("internal", named[1])); err != nil {
 			t.Error(err)
 		}

@@ -93,6 +93,7 @@ func describeNextSteps(config *cluster.Config) {
 	}
 	fmt.Fprintln(os.Stderr, "  paddock format --dir DIR   # once, here")
 	fmt.Fprintln(os.Stderr, "  paddock mount --dir DIR MOUNTPOINT   # on every render node")
+	fmt.Fprintln(os.Stderr, "  paddock status --dir DIR   # wherever credentials/admin.pem is")
 }
 
 // shapeFlags are the choices that init and up share.
