@@ -16,6 +16,9 @@ func (k Key) Partition() paddock.Partition {
 // A Range is the keys from From up to, but not including, To. It lies within one partition.
 type Range struct{ From, To Key }
 
+// Only returns the range that has k and no other key.
+func Only(k Key) Range { return Range{k, k + "\x00"} }
+
 // Prefix returns the range of keys that begin with k.
 func Prefix(k Key) Range {
 	end := []byte(k)

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -178,6 +180,79 @@ func TestAPartitionWithoutAMajorityStopsOnlyThoseWhoNeedIt(t *testing.T) {
 		}
 		if err := <-done; !paddock.Transient(err) {
 			t.Errorf("a transaction that needed partition 0 gave %v", err)
+		}
+	})
+}
+
+// keepPreparing has partition 0's transactions keep changes to k prepared in its partition, one overlapping the next.
+func (c *cluster) keepPreparing(k kv.Key) (stop func()) {
+	home := c.leader(0).store()
+	return hammer(8, func(ctx context.Context, name string) {
+		time.Sleep(time.Duration(name[len(name)-1]-'0') * time.Millisecond)
+		home.Update(ctx, 0, func(tx kv.Tx) error {
+			tx.Add(k, 1)
+			tx.Add(key(0, "count"), 1)
+			return nil
+		})
+	})
+}
+
+func TestASnapshotOfSomeKeysHoldsUpNoChangeToOthers(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
+		c.boot()
+		c.put(key(1, "wanted"), "v")
+		c.slowSyncs(10 * time.Millisecond)
+		defer c.keepPreparing(key(1, "busy"))()
+		s := c.leader(1).store()
+		conflictsBeside := func(span kv.Range) float64 {
+			defer hammer(1, func(ctx context.Context, _ string) { s.Update(ctx, 1, put(key(1, "other"), "v")) })()
+			before := c.leader(1).count("conflicts")
+			for range 20 {
+				time.Sleep(50 * time.Millisecond)
+				snapshot, err := s.SnapshotOf(within(t, 2*time.Second), 1, span)
+				c.must(err)
+				if value, err := snapshot.Get(key(1, "wanted")); string(value) != "v" {
+					t.Errorf("it has %q; error %v", value, err)
+				}
+				c.must(snapshot.Close())
+			}
+			return c.leader(1).count("conflicts") - before
+		}
+		if narrow, whole := conflictsBeside(kv.Only(key(1, "wanted"))), conflictsBeside(table(1)); narrow > 0 || whole == 0 {
+			t.Errorf("%v changes ran again beside snapshots of one key, and %v beside those of all", narrow, whole)
+		}
+	})
+}
+
+func TestASnapshotOfSomeKeysHasEveryEarlierCommitToThemAndReadsNoOthers(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
+		c.boot()
+		c.slowSyncs(10 * time.Millisecond)
+		busy := key(1, "busy")
+		defer c.keepPreparing(busy)()
+		for range 20 {
+			var committed int64
+			c.must(c.leader(0).store().View(t.Context(), 0, func(tx kv.Tx) error {
+				committed = kv.Counter(kv.Peek(tx, key(0, "count")))
+				return nil
+			}))
+			snapshot, err := c.leader(1).store().SnapshotOf(within(t, 2*time.Second), 1, kv.Only(key(1, "quiet")), kv.Only(busy))
+			c.must(err)
+			view := snapshot.Tx(1)
+			if seen := kv.Counter(view.Get(busy)); seen < committed || view.Err() != nil {
+				t.Errorf("it has %d of %d commits; error %v", seen, committed, view.Err())
+			}
+			view.Get(key(1, "other"))
+			_, err = snapshot.Get(key(1, "other"))
+			for _, err := range []error{err, view.Err(), snapshot.Iterate(table(1)).Close()} {
+				if !errors.Is(err, ErrBeyondSnapshot) {
+					t.Errorf("a read of other keys gave %v", err)
+				}
+			}
+			c.must(snapshot.Close())
+			time.Sleep(23 * time.Millisecond)
 		}
 	})
 }

@@ -57,9 +57,12 @@ func (s *Store) Cut(ctx context.Context, backup uint64, limit time.Duration, mea
 	return cmp.Or(err, askAll(resuming, resumeCall, (*leader).serveResume))
 }
 
+// RestoredKey is what RestoredBackup reads.
+var RestoredKey = kv.Key(host.RestoredKey)
+
 // RestoredBackup returns the number of the last backup that the store was reverted to, or zero. It reads the control partition.
 func RestoredBackup(tx kv.Tx) (backup uint64) {
-	binary.Decode(tx.Get(kv.Key(host.RestoredKey)), binary.BigEndian, &backup) // no row leaves zero
+	binary.Decode(tx.Get(RestoredKey), binary.BigEndian, &backup) // no row leaves zero
 	return backup
 }
 

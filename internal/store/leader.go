@@ -32,9 +32,10 @@ type leader struct {
 	window window
 	locks  lockTable
 	claims map[ticket]*holder
-	// prepared holds the parts of other homes' transactions, and prepares counts all that there have been with changes.
+	// prepared holds the parts of other homes' transactions.
 	prepared map[txID]*holder
-	prepares uint64
+	// exposures are the snapshots that are being taken.
+	exposures []*exposure
 	// attempts are this partition's own transactions that others may have prepared, until their outcome can be read.
 	attempts    map[txID]*attempt
 	lastAttempt uint64

@@ -70,8 +70,8 @@ func (l *leader) hold(id txID, p *part) {
 		l.locks.add(h, read{From: p.Changes[i].Key}, p.Changes[i].mode())
 	}
 	l.prepared[id] = h
-	if len(p.Changes) > 0 {
-		l.prepares++
+	for _, e := range l.exposures {
+		e.notePrepared(p)
 	}
 	l.term.Undecided.Store(int64(len(l.prepared)))
 }

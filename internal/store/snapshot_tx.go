@@ -10,8 +10,8 @@ import (
 	"github.com/paddockfs/paddock/internal/kv"
 )
 
-// ErrBeyondSnapshot means that a SnapshotTx was asked for another partition's key, or to change something.
-var ErrBeyondSnapshot = errors.New("a snapshot can only read its own partition")
+// ErrBeyondSnapshot means that a snapshot was asked for a key that it was not taken of, or to change something.
+var ErrBeyondSnapshot = errors.New("a snapshot can only read what it was taken of")
 
 // A SnapshotTx lets a function that was written for View read a snapshot instead.
 // It compares nothing, so nothing that happens later can make it run again.
@@ -39,7 +39,7 @@ func (t *SnapshotTx) Reset() { t.err = nil }
 
 // Get implements Tx.
 func (t *SnapshotTx) Get(k kv.Key) (value []byte) {
-	t.walk(kv.Range{From: k, To: k + "\x00"}, 1, func(iter *pebble.Iterator) { value = bytes.Clone(iter.Value()) })
+	t.walk(kv.Only(k), 1, func(iter *pebble.Iterator) { value = bytes.Clone(iter.Value()) })
 	return value
 }
 
@@ -54,6 +54,9 @@ func (t *SnapshotTx) Scan(r kv.Range, limit int) (pairs []kv.Pair) {
 func (t *SnapshotTx) walk(r kv.Range, limit int, visit func(*pebble.Iterator)) {
 	iter := t.iteratorFor(r.From)
 	if iter == nil || limit <= 0 || r.From >= r.To {
+		return
+	}
+	if t.Fail(t.snapshot.check(r)); t.err != nil {
 		return
 	}
 	t.bounds = append(append(t.bounds[:0], r.From...), r.To...)

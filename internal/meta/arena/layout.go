@@ -20,6 +20,11 @@ type Layout struct {
 	Restored uint64
 }
 
+// LayoutKeys returns all that ReadLayout may read.
+func LayoutKeys() []kv.Range {
+	return []kv.Range{schema.Arenas.In(paddock.Control), schema.BlockServers.In(paddock.Control), kv.Only(store.RestoredKey)}
+}
+
 // ReadLayout reads the arenas' records, and those of all block servers.
 func ReadLayout(tx kv.Tx, ids ...paddock.ArenaID) Layout {
 	l := Layout{make(map[paddock.ArenaID]*schema.Arena, len(ids)), map[string]string{}, store.RestoredBackup(tx)}

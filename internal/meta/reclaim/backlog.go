@@ -174,7 +174,7 @@ func (b *backlog) take(ctx context.Context) (keys []kv.Key, scanning bool) {
 
 // scan moves the scan on by a page. After a failure it stays where it was.
 func (b *backlog) scan(ctx context.Context, into map[kv.Key]struct{}) {
-	snapshot, err := b.store.Snapshot(ctx, b.rows.From.Partition())
+	snapshot, err := b.store.SnapshotOf(ctx, b.rows.From.Partition(), b.rows)
 	if err != nil {
 		return
 	}

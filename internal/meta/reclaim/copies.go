@@ -26,7 +26,7 @@ const (
 
 func (r *reclaimer) readLayout(ctx context.Context, ids ...paddock.ArenaID) (arena.Layout, error) {
 	// A snapshot, because arenas change hands so often that a transaction over hundreds of them might never hold.
-	snapshot, err := r.store.Snapshot(ctx, paddock.Control)
+	snapshot, err := r.store.SnapshotOf(ctx, paddock.Control, arena.LayoutKeys()...)
 	if err != nil {
 		return arena.Layout{}, err
 	}

@@ -65,7 +65,7 @@ type deadRows struct {
 
 // readDead leaves for the checker any row that does not decode, or whose piece is still owned.
 func (r *reclaimer) readDead(ctx context.Context, p paddock.Partition, keys []kv.Key) (*deadRows, error) {
-	snapshot, err := r.store.Snapshot(ctx, p)
+	snapshot, err := r.store.SnapshotOf(ctx, p, schema.DeadPieces.In(p), schema.Owners.In(p))
 	if err != nil {
 		return nil, err
 	}

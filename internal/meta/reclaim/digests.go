@@ -150,7 +150,8 @@ type use struct {
 }
 
 func (r *reclaimer) readUse(ctx context.Context, p paddock.Partition, id paddock.ArenaID) (u use, _ error) {
-	snapshot, err := r.store.Snapshot(ctx, p)
+	snapshot, err := r.store.SnapshotOf(ctx, p, schema.OwnersIn(p, id), kv.Only(schema.DigestKey(p, id)),
+		kv.Only(schema.Salvaged.Key(p)), kv.Only(schema.DigestsRightAt.Key(p)), kv.Only(schema.DigestEdits.Key(p)))
 	if err != nil {
 		return u, err
 	}

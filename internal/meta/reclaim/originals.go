@@ -114,7 +114,7 @@ func (r *reclaimer) confirmMoves(ctx context.Context, id paddock.ArenaID) error 
 
 // readDestinations returns, for each of the arenas that has been compacted, the layout of those that its pieces may have reached.
 func (r *reclaimer) readDestinations(ctx context.Context, ids ...paddock.ArenaID) (map[paddock.ArenaID]arena.Layout, error) {
-	snapshot, err := r.store.Snapshot(ctx, paddock.Control)
+	snapshot, err := r.store.SnapshotOf(ctx, paddock.Control, append(arena.LayoutKeys(), schema.Compactions())...)
 	if err != nil {
 		return nil, err
 	}

@@ -75,13 +75,14 @@ func (r *reclaimer) listPieces(ctx context.Context, request *piecesRequest) (*pi
 	if len(wanted.From) < 3 || wanted.To < wanted.From {
 		return nil, fmt.Errorf("malformed range of pieces: %w", syscall.EINVAL)
 	}
-	snapshot, err := r.store.Snapshot(ctx, wanted.From.Partition())
+	p := wanted.From.Partition()
+	snapshot, err := r.store.SnapshotOf(ctx, p, wanted, kv.Only(schema.Salvaged.Key(p)))
 	if err != nil {
 		return nil, err
 	}
 	defer snapshot.Close()
 	if request.ToFree {
-		if err := refuseIfSalvaged(snapshot, wanted.From.Partition()); err != nil {
+		if err := refuseIfSalvaged(snapshot, p); err != nil {
 			return nil, err
 		}
 	}

@@ -119,7 +119,7 @@ func closeThrough(tx kv.Tx, p paddock.Partition, through, now int64) {
 }
 
 func (r *reclaimer) readUnlinked(ctx context.Context, p paddock.Partition, keys []kv.Key) (listed []unlinked, err error) {
-	snapshot, err := r.store.Snapshot(ctx, p)
+	snapshot, err := r.store.SnapshotOf(ctx, p, schema.UnlinkedInodes.In(p))
 	if err != nil {
 		return nil, err
 	}
