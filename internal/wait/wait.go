@@ -1,4 +1,4 @@
-// Package wait has the two ways in which a background loop waits: for a time, and for news. A Ledger says what a call has waited for.
+// Package wait has the two ways in which a background loop waits: for a time, and for news. A Batcher lets calls share work, and a Ledger says what a call has waited for.
 package wait
 
 import (

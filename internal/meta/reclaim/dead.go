@@ -18,6 +18,9 @@ const (
 	// deadPause lets dead pieces gather, since each batch costs every block server a sync.
 	deadPause      = 400 * time.Millisecond
 	piecesPerBatch = 512
+	// The control partition's leader gathers the batches of all partitions for discardPause, up to batchesPerDiscard.
+	discardPause      = 100 * time.Millisecond
+	batchesPerDiscard = 32
 )
 
 // forwardDead has p's dead pieces discarded, for as long as this server leads it.
@@ -130,22 +133,31 @@ func (r *reclaimer) discardDead(ctx context.Context, request *DeadRequest) (*wir
 	if !r.store.Leads(paddock.Control) {
 		return nil, paddock.ErrNotLeader
 	}
-	ids := make([]paddock.ArenaID, len(request.Arenas))
-	for i, arena := range request.Arenas {
-		ids[i] = arena.Arena
+	return nil, r.discards.Join(ctx, request)
+}
+
+// discardTogether reads each arena's record, and calls each block server, once for all the partitions that have asked.
+func (r *reclaimer) discardTogether(ctx context.Context, requests []*DeadRequest) error {
+	var ids []paddock.ArenaID
+	for _, request := range requests {
+		for _, in := range request.Arenas {
+			ids = append(ids, in.Arena)
+		}
 	}
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
 	before, err := r.readLayout(ctx, ids...)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	unwanted, err := r.withoutOriginals(ctx, ids, request)
+	unwanted, err := r.withoutOriginals(ctx, ids, requests)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	outcomes := r.discard(ctx, before, unwanted, r.metrics.deadBytes)
 	after, err := r.readLayout(ctx, ids...)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	unfinished := slices.DeleteFunc(ids, func(id paddock.ArenaID) bool {
 		was, is := before.Arenas[id], after.Arenas[id]
@@ -157,9 +169,9 @@ func (r *reclaimer) discardDead(ctx context.Context, request *DeadRequest) (*wir
 		return outcome.confirmed == len(was.Listed()) && slices.Equal(was.Listed(), is.Listed()) && !empty
 	})
 	if err := r.requestSweeps(ctx, unfinished); err != nil {
-		return nil, fmt.Errorf("request sweeps: %w", err)
+		return fmt.Errorf("request sweeps: %w", err)
 	}
-	return nil, nil
+	return nil
 }
 
 func (r *reclaimer) requestSweeps(ctx context.Context, arenas []paddock.ArenaID) error {

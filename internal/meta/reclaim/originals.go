@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -70,18 +71,36 @@ func (r *reclaimer) forgetOldCompactions(term context.Context) {
 }
 
 // withoutOriginals leaves out the arenas whose dead pieces may be all that is left of a file. Those are then left to sweeps.
-func (r *reclaimer) withoutOriginals(ctx context.Context, ids []paddock.ArenaID, dead *DeadRequest) ([]block.ArenaRanges, error) {
+func (r *reclaimer) withoutOriginals(ctx context.Context, ids []paddock.ArenaID, requests []*DeadRequest) ([]block.ArenaRanges, error) {
 	destinations, err := r.readDestinations(ctx, ids...)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, blockPatience)
 	defer cancel()
-	return slices.DeleteFunc(slices.Clone(dead.Arenas), func(in block.ArenaRanges) bool {
-		// In this order, since a copy also stops being missed when fsck gives its file the original.
-		reached, wasCompacted := destinations[in.Arena]
-		return wasCompacted && (r.confirmAllWhole(ctx, reached) != nil || !r.areStillDead(ctx, dead.Partition, in))
-	}), nil
+	var mu sync.Mutex
+	var checks sync.WaitGroup
+	ranges, kept := map[paddock.ArenaID][]block.Range{}, map[paddock.ArenaID]bool{}
+	for _, dead := range requests {
+		checks.Go(func() {
+			for _, in := range dead.Arenas {
+				// In this order, since a copy also stops being missed when fsck gives its file the original.
+				reached, wasCompacted := destinations[in.Arena]
+				mustKeep := wasCompacted && (r.confirmAllWhole(ctx, reached) != nil || !r.areStillDead(ctx, dead.Partition, in))
+				mu.Lock()
+				ranges[in.Arena], kept[in.Arena] = append(ranges[in.Arena], in.Ranges...), kept[in.Arena] || mustKeep
+				mu.Unlock()
+			}
+		})
+	}
+	checks.Wait()
+	var unwanted []block.ArenaRanges
+	for _, id := range ids {
+		if !kept[id] {
+			unwanted = append(unwanted, block.ArenaRanges{Arena: id, Ranges: Joined(ranges[id])})
+		}
+	}
+	return unwanted, nil
 }
 
 func (r *reclaimer) areStillDead(ctx context.Context, p paddock.Partition, in block.ArenaRanges) bool {

@@ -27,6 +27,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // Config is what one metadata server gives to reclaiming.
@@ -49,6 +50,7 @@ type reclaimer struct {
 	metrics    metrics
 	absent     absentees
 	candidates *candidates
+	discards   wait.Batcher[*DeadRequest]
 	// sweeping admits the sweeps that may be at work, and recounting one recount.
 	sweeping, recounting chan struct{}
 	// recounters has a *recounter for each partition that this server leads.
@@ -70,6 +72,7 @@ func Start(config Config) {
 	}
 	r := &reclaimer{store: config.Store, lookout: config.Lookout, pool: config.Pool, server: config.Server, log: config.Log, candidates: newCandidates()}
 	r.sweeping, r.recounting = make(chan struct{}, sweepsAtOnce), make(chan struct{}, 1)
+	r.discards = wait.Batcher[*DeadRequest]{Pause: discardPause, Most: batchesPerDiscard, Do: r.discardTogether}
 	r.absent.until = map[string]time.Time{}
 	r.whole, _ = lru.New[paddock.ArenaID, map[string]uint64](1 << 12) // fails only for a size below 1
 	r.metrics = metrics{
