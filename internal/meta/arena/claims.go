@@ -14,6 +14,24 @@ import (
 	"github.com/paddockfs/paddock/internal/net/route"
 )
 
+// A doubtedEnd is that of a tenure which is over.
+type doubtedEnd struct {
+	End
+	isPassed bool
+}
+
+func (t *term) judgeDoubted(ctx context.Context, doubted []*doubtedEnd) error {
+	ends := make([]End, len(doubted))
+	for i, d := range doubted {
+		ends[i] = d.End
+	}
+	passed, err := t.claimedBeyond(ctx, ends...)
+	for _, d := range doubted {
+		d.isPassed = slices.Contains(passed, d.End)
+	}
+	return err
+}
+
 // claimedBeyond returns those of the ends past which a piece reaches that was published, and is not yet discarded.
 //
 // A publication is not checked with the block servers, so a hostile mount can publish what it never

@@ -75,3 +75,38 @@ func TestTenuresThatEndTogetherShareTheStoringOfTallies(t *testing.T) {
 		}
 	})
 }
+
+func TestTenuresThatEndTogetherShareTheirSeals(t *testing.T) {
+	const mounts = 100
+	inFarm(t, 3, 2, func(f *farm) {
+		f.changeArenasTogether(mounts)
+		if attempts := f.toll.count(schema.Standings); attempts == 0 || attempts > 3*partitions {
+			t.Errorf("%d seals took %d attempts to commit", mounts, attempts)
+		}
+		for p := range paddock.Partition(partitions) {
+			if sealed := f.countRows(schema.Standings.In(p)); sealed != mounts {
+				t.Errorf("partition %d has %d seals", p, sealed)
+			}
+		}
+	})
+}
+
+func TestOneQuestionTellsAServerOfAllNewTenures(t *testing.T) {
+	inFarm(t, 3, 2, func(f *farm) {
+		m, other := f.mount("mount1"), f.mount("mount2")
+		check := func(e paddock.Epoch, tenure *api.TakeArenaReply, in paddock.ArenaID) error {
+			return f.arenas.CheckWrite(f.Context(), e, api.Write{Token: tenure.Token, Piece: schema.Piece{Arena: in, Offset: tenure.Start, Length: 1}})
+		}
+		unheard := m.take()
+		f.restartMeta() // so the leader remembers nothing of that one
+		tenures := m.fill(20)
+		f.expect(check(m.Epoch(), tenures[0], tenures[0].Arena), nil)
+		f.expect(check(m.Epoch(), unheard, unheard.Arena), nil)
+		f.expect(check(other.Epoch(), tenures[1], tenures[1].Arena), paddock.ErrBadToken)
+		f.kill("meta1") // so that no more can be asked
+		for _, tenure := range tenures {
+			f.expect(check(m.Epoch(), tenure, tenure.Arena), nil)
+			f.expect(check(m.Epoch(), tenure, unheard.Arena), paddock.ErrBadToken)
+		}
+	})
+}

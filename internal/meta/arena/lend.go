@@ -168,7 +168,9 @@ func (t *term) lendLoop() {
 			if err != nil {
 				o.err = err
 			}
-			if o.site.arena != 0 && errors.Is(o.err, paddock.ErrFenced) {
+			if o.err == nil {
+				t.noteLent(o)
+			} else if o.site.arena != 0 && errors.Is(o.err, paddock.ErrFenced) {
 				t.addSpare(spare{o.site.arena, o.site.names()})
 			}
 			close(o.done)

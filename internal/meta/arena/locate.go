@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
@@ -115,8 +116,10 @@ func (m *Manager) Hints(ctx context.Context, extents []schema.Extent) (placement
 	ctx, cancel := context.WithTimeout(ctx, hintTimeout)
 	defer cancel()
 	for _, id := range unknown {
-		if placement, err := m.placementOf(ctx, id); err == nil {
-			placements = append(placements, *placement)
+		// A transaction from here would take four round trips.
+		if placement, err := route.Call(ctx, m.Store.Router(), paddock.Control, api.Locate, &api.LocateRequest{Arena: id}); err == nil {
+			m.hints.Add(id, hint{placement.Addrs, time.Now().Add(hintLifetime)})
+			placements = append(placements, api.Placement{Arena: id, Addrs: placement.Addrs})
 		}
 	}
 	return placements
@@ -125,22 +128,34 @@ func (m *Manager) Hints(ctx context.Context, extents []schema.Extent) (placement
 // CheckWrite refuses a piece that does not lie in a tenure of the epoch. A tenure never
 // changes, so any server may remember it. Whether it has ended is for the transaction to compare.
 func (m *Manager) CheckWrite(ctx context.Context, e paddock.Epoch, w api.Write) error {
-	id := tenureID{e, w.Token}
-	tenure, ok := m.tenures.Peek(id)
-	if !ok {
-		err := m.view(ctx, func(tx kv.Tx) (err error) {
-			tenure, err = findTenure(tx, id)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		m.tenures.Add(id, tenure)
+	tenure, err := m.lookUpTenure(ctx, tenureID{e, w.Token})
+	if err != nil {
+		return err
 	}
 	if p := &w.Piece; p.Arena != tenure.Arena || p.Offset < tenure.Start || p.Offset >= block.ArenaBytes || p.End() > block.ArenaBytes {
 		return fmt.Errorf("arena %d at %d is outside token %d's tenure: %w", p.Arena, p.Offset, w.Token, paddock.ErrBadToken)
 	}
 	return nil
+}
+
+func (m *Manager) lookUpTenure(ctx context.Context, id tenureID) (schema.Tenure, error) {
+	if !m.tenures.Contains(id) {
+		if err := m.learnRecent(ctx, id.token); err != nil {
+			return schema.Tenure{}, err
+		}
+	}
+	tenure, known := m.tenures.Peek(id)
+	if known {
+		return tenure, nil
+	}
+	err := m.view(ctx, func(tx kv.Tx) (err error) {
+		tenure, err = findTenure(tx, id)
+		return err
+	})
+	if err == nil {
+		m.tenures.Add(id, tenure)
+	}
+	return tenure, err
 }
 
 func findTenure(tx kv.Tx, id tenureID) (schema.Tenure, error) {

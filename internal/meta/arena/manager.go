@@ -76,6 +76,8 @@ type Manager struct {
 	recordsRead prometheus.Counter
 	hints       *lru.Cache[paddock.ArenaID, hint]
 	tenures     *lru.Cache[tenureID, schema.Tenure]
+	// toldThrough is the last token that learnRecent has heard of.
+	toldThrough atomic.Uint64
 }
 
 // New returns a manager that answers on the server whenever the store leads the control partition. Call it before the store runs.
@@ -97,6 +99,8 @@ func New(config Config) *Manager {
 	handle(m, GetStatus, (*term).status)
 	handle(m, GetMargin, (*term).margin)
 	handle(m, SetState, (*term).setState)
+	handle(m, listRecent, (*term).listRecent)
+	installSeals.Handle(m.Server, m.installSeals)
 	getReach.Handle(m.Server, m.reach)
 	findClaims.Handle(m.Server, m.findClaims)
 	config.Store.WhileLeading(func(ctx context.Context, p paddock.Partition) {
@@ -124,6 +128,8 @@ type term struct {
 	orders chan *order
 	// tallyOrders go to tallyLoop.
 	tallyOrders chan tallyOrder
+	seals       wait.Batcher[Seal]
+	ends        wait.Batcher[*doubtedEnd]
 	// reloading admits one reload of the fleet at a time, so that an older never follows a newer.
 	reloading chan struct{}
 	healer    healer
@@ -146,6 +152,7 @@ type term struct {
 	random  *rand.Rand
 	members map[string]*member
 	spares  []spare // the most lately handed on last
+	recent  []Lent  // see recent.go
 	// hostsShared says that servers on one host count as different domains, for want of hosts.
 	hostsShared bool
 	// settling has the epochs that a goroutine is seeing to, and whether it must look again.
@@ -163,6 +170,8 @@ func (m *Manager) lead(ctx context.Context) {
 		random:   rand.New(rand.NewPCG(m.Seed, uint64(time.Now().UnixNano()))),
 		members:  map[string]*member{}, settling: map[paddock.Epoch]bool{}, endChecks: map[uint64]*endCheck{},
 	}
+	t.seals = wait.Batcher[Seal]{Pause: roundPause, Most: maxOrders, Do: t.sealEverywhere}
+	t.ends = wait.Batcher[*doubtedEnd]{Pause: roundPause, Most: endsAtOnce, Do: t.judgeDoubted}
 	for (t.view(ctx, t.readRestored) != nil || t.view(ctx, t.keeper.read) != nil || t.reload(ctx) != nil) && wait.For(ctx, retryPause) {
 	}
 	m.term.Store(t)

@@ -10,7 +10,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:limit arrays:65536
-//msgp:vartuple Status ServerStatus SetStateRequest Reach Margin End ClaimsRequest Claims
+//msgp:vartuple Status ServerStatus SetStateRequest Reach Margin End ClaimsRequest Claims Seal SealsRequest RecentRequest Lent Recent
 //msgp:replace schema.ServerState with:uint8
 
 // The operator's calls. They go to the leader of the control partition, and are safe to repeat.
@@ -47,6 +47,38 @@ type ClaimsRequest struct {
 
 // Claims has those ends.
 type Claims struct{ Passed []End }
+
+// installSeals goes to the leader of the partition that it names.
+var installSeals = wire.Method[SealsRequest, wire.Empty]{ID: 530, Name: "arena.InstallSeals", Roles: paddock.RoleServer}
+
+// A Seal refuses what an epoch would publish under the tokens up to one.
+type Seal struct {
+	Epoch   paddock.Epoch
+	Through paddock.Token
+}
+
+// A SealsRequest has a partition install seals.
+type SealsRequest struct {
+	Partition paddock.Partition
+	Seals     []Seal
+}
+
+// listRecent goes to the leader of the control partition.
+var listRecent = wire.Method[RecentRequest, Recent]{ID: 531, Name: "arena.ListRecent", Roles: paddock.RoleServer}
+
+// A RecentRequest asks for the tenures after a token.
+type RecentRequest struct{ After paddock.Token }
+
+// Recent has those that the leader remembers, in the order of their tokens. They may have ended.
+type Recent struct{ Tenures []Lent }
+
+// A Lent is a schema.Tenure with its key.
+type Lent struct {
+	Epoch paddock.Epoch
+	Token paddock.Token
+	Arena paddock.ArenaID
+	Start uint64
+}
 
 // A Status describes the block servers and the state of healing.
 type Status struct {

@@ -7,11 +7,9 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
-	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -86,28 +84,6 @@ func (m *Manager) Fence(ctx context.Context, e paddock.Epoch) {
 	}
 }
 
-// seal installs the seal in the control partition last, so that its presence there proves it everywhere.
-func (t *term) seal(ctx context.Context, request *api.SealRequest) (*wire.Empty, error) {
-	if err := t.Holders.Check(ctx, request.Epoch); err != nil {
-		return nil, err
-	}
-	install := func(p paddock.Partition) error {
-		return t.Store.Update(ctx, p, func(tx kv.Tx) error {
-			key := schema.StandingKey(p, request.Epoch)
-			if standing := schema.Get[schema.Standing](tx, key); standing == nil || !standing.Fenced && standing.SealedThrough < request.Through {
-				schema.Put(tx, key, &schema.Standing{SealedThrough: request.Through})
-			}
-			return nil
-		})
-	}
-	others := make([]struct{}, t.Store.Partitions()-1)
-	if err := errors.Join(inParallel(others, func(i int, _ struct{}) error { return install(paddock.Partition(i + 1)) })...); err != nil {
-		return nil, err
-	}
-	defer t.settle(request.Epoch)
-	return nil, install(paddock.Control)
-}
-
 // settle sees, in the background, to those of the epoch's tenures from which nothing more can be published.
 func (t *term) settle(e paddock.Epoch) {
 	t.mu.Lock()
@@ -179,8 +155,8 @@ func (t *term) endTenure(lent tenure) error {
 		}
 	}
 	next := schema.AlignToPage(closed.Length)
-	claimed, err := t.claimedBeyond(t.ctx, End{lent.Arena, next})
-	if err != nil {
+	end := &doubtedEnd{End: End{lent.Arena, next}}
+	if err := t.ends.Join(t.ctx, end); err != nil {
 		return err
 	}
 	handedOn := false
@@ -195,7 +171,7 @@ func (t *term) endTenure(lent tenure) error {
 			return errStale
 		}
 		record.Owner = 0
-		if handedOn = closed.Uninterrupted && len(claimed) == 0 && !isMoving(record) && next+minSpareBytes <= block.ArenaBytes; handedOn {
+		if handedOn = closed.Uninterrupted && !end.isPassed && !isMoving(record) && next+minSpareBytes <= block.ArenaBytes; handedOn {
 			record.Sealed = next
 			tx.Put(schema.SpareKey(lent.Arena), kv.CounterValue(1))
 			tx.Add(schema.SweepKey(lent.Arena), 1)
