@@ -3,6 +3,7 @@ package data
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,8 +20,11 @@ const (
 	maxOpenTenures = 4
 	// A tenure with this much on its way is busy, and a reason to open another.
 	busyBytes = 4 * schema.MaxPieceBytes
-	// maxTenureAge makes even a slow writer seal, so that its leaks can be swept up, and a rebuild of its arenas proved.
-	maxTenureAge = time.Minute
+	// tenureAge makes even a slow writer seal, so that its leaks can be swept up, and a rebuild of its arenas proved.
+	// Each tenure lasts up to tenureSpread longer, by chance, or mounts that started together would all change arenas in the same second.
+	tenureAge, tenureSpread = time.Minute, 15 * time.Second
+	// resealPause is how soon a seal that failed is tried again.
+	resealPause = 15 * time.Second
 	// While space is low, a tenure whose credit has lain unused for idleCreditAge is given back.
 	idleCreditAge = time.Second
 	retryPause    = 100 * time.Millisecond
@@ -29,7 +33,6 @@ const (
 // A tenure is the writer's use of one arena. The writer's lock guards it.
 type tenure struct {
 	api.TakeArenaReply
-	taken     time.Time
 	cursor    uint64 // where the next piece goes
 	sending   int    // bytes that are not yet confirmed
 	unsettled int    // pieces that may yet be published
@@ -111,21 +114,33 @@ func (w *Writer) waiveCredit(t *tenure) {
 	}
 }
 
-// retireOldTenures runs apart from sealTenures, which may wait for long.
-func (w *Writer) retireOldTenures() {
-	aging := time.NewTicker(maxTenureAge / 4)
-	defer aging.Stop()
+// begin puts a new tenure to use, until it is old. The caller holds the lock.
+func (w *Writer) begin(reply *api.TakeArenaReply, kept bool) {
+	t := &tenure{TakeArenaReply: *reply, usedAt: time.Now(), cursor: schema.AlignToPage(reply.Start), kept: kept}
+	w.tenures = append(w.tenures, t)
+	time.AfterFunc(tenureAge+rand.N(tenureSpread), func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if w.ctx.Err() == nil {
+			w.retire(t)
+		}
+	})
+}
+
+// retireIdleTenures runs apart from sealTenures, which may wait for long.
+func (w *Writer) retireIdleTenures() {
+	resealing := time.NewTicker(resealPause)
+	defer resealing.Stop()
 	for {
 		select {
-		case <-aging.C:
+		case <-resealing.C:
 		case <-w.lease.LowSpace():
 		case <-w.ctx.Done():
 			return
 		}
 		w.mu.Lock()
 		for _, t := range w.tenures {
-			hoards := w.lease.IsSpaceLow() && t.credit() > 0 && time.Since(t.usedAt) > idleCreditAge
-			if hoards || time.Since(t.taken) > maxTenureAge {
+			if w.lease.IsSpaceLow() && t.credit() > 0 && time.Since(t.usedAt) > idleCreditAge {
 				w.retire(t)
 			}
 		}
@@ -159,7 +174,7 @@ func (w *Writer) takeArenas() {
 		w.mu.Lock()
 		w.wantsKept = w.wantsKept && !kept
 		if err == nil && reply.Token > w.forsworn {
-			w.tenures = append(w.tenures, &tenure{TakeArenaReply: *reply, taken: time.Now(), usedAt: time.Now(), cursor: schema.AlignToPage(reply.Start), kept: kept})
+			w.begin(reply, kept)
 		}
 		finished := w.next
 		w.next = newTaking()

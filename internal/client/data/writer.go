@@ -89,7 +89,7 @@ func NewWriter(l *lease.Lease, router *route.Router, pool *wire.Pool, log *slog.
 	w.ctx, w.cancel = context.WithCancelCause(l.Context())
 	w.running.Go(w.takeArenas)
 	w.running.Go(w.sealTenures)
-	w.running.Go(w.retireOldTenures)
+	w.running.Go(w.retireIdleTenures)
 	return w
 }
 
