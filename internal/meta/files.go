@@ -25,6 +25,9 @@ const (
 	// spreadPatience is how long a mkdir waits for the partition that was picked for it.
 	spreadPatience = time.Second
 	formatPause    = 50 * time.Millisecond
+	// With more partitions than mostSharingControl, the control partition is given no directories.
+	// Every mount's leases and arenas go through its leader, and would wait behind a busy one.
+	mostSharingControl = 16
 )
 
 // arenas is what files need to know of arenas.
@@ -114,7 +117,7 @@ func (f *files) make(ctx context.Context, r *api.MakeRequest) (*api.MakeReply, e
 	p := home
 	// A retry keeps its directory at home, so that no mkdir depends on a partition that is down.
 	if r.Mode&syscall.S_IFMT == syscall.S_IFDIR && !r.ID.Retry {
-		p = paddock.Partition(f.directories.Add(1) % uint64(f.store.Partitions()))
+		p = inTurn(f.directories.Add(1), f.store.Partitions())
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, spreadPatience)
 		defer cancel()
@@ -134,6 +137,14 @@ func (f *files) make(ctx context.Context, r *api.MakeRequest) (*api.MakeReply, e
 		}
 		return reply, err
 	})
+}
+
+// inTurn returns the partition for a server's nth new directory.
+func inTurn(n uint64, partitions int) paddock.Partition {
+	if partitions > mostSharingControl {
+		return paddock.Control + 1 + paddock.Partition(n%uint64(partitions-1))
+	}
+	return paddock.Partition(n % uint64(partitions))
 }
 
 func (f *files) link(ctx context.Context, r *api.LinkRequest) (*api.Attr, error) {

@@ -372,3 +372,15 @@ func TestAWaiterHearsOfAnUnlockAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAmongManyPartitionsTheControlPartitionIsGivenNoDirectories(t *testing.T) {
+	for partitions, want := range map[int]int{1: 1, 16: 16, 17: 16, 60: 59} {
+		given := map[paddock.Partition]bool{}
+		for n := range uint64(partitions) {
+			given[inTurn(n, partitions)] = true
+		}
+		if len(given) != want || given[paddock.Control] != (want == partitions) || given[paddock.Partition(partitions)] {
+			t.Errorf("of %d partitions, directories went to %v", partitions, given)
+		}
+	}
+}
