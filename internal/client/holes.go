@@ -30,43 +30,61 @@ const BlockBytes = 128 << 10
 
 func blockOf(offset uint64) uint64 { return offset - offset%BlockBytes }
 
+// A Layout returns the bounds of what a file's first extent has from an offset on, or ENXIO if there is none.
+type Layout func(offset uint64) (start, end uint64, _ error)
+
+// NextData is lseek(2) with SEEK_DATA, from an offset within the file.
+func (written Layout) NextData(offset uint64) (uint64, error) {
+	start, _, err := written(blockOf(offset))
+	return max(offset, blockOf(start)), err
+}
+
+// NextHole is lseek(2) with SEEK_HOLE, from an offset within the file. Every file ends in a hole.
+func (written Layout) NextHole(offset, size uint64) (uint64, error) {
+	for block := blockOf(offset); block < size; {
+		start, end, err := written(block)
+		if err == syscall.ENXIO || err == nil && blockOf(start) > block {
+			return max(offset, block), nil
+		} else if err != nil {
+			return 0, err
+		}
+		block = blockOf(end + BlockBytes - 1)
+	}
+	return size, nil
+}
+
 // NextData is lseek(2) with SEEK_DATA.
 func (h *Handle) NextData(ctx context.Context, offset uint64) (uint64, error) {
 	size, err := h.sizeBeyond(ctx, offset)
 	if err != nil {
 		return 0, err
 	}
-	written, err := h.file.nextWritten(ctx, blockOf(offset), size)
-	return max(offset, blockOf(written.start)), err
+	return h.file.layout(ctx, size).NextData(offset)
 }
 
-// NextHole is lseek(2) with SEEK_HOLE. Every file ends in a hole.
+// NextHole is lseek(2) with SEEK_HOLE.
 func (h *Handle) NextHole(ctx context.Context, offset uint64) (uint64, error) {
 	size, err := h.sizeBeyond(ctx, offset)
-	for block := blockOf(offset); err == nil && block < size; {
-		var written stretch
-		written, err = h.file.nextWritten(ctx, block, size)
-		if err == syscall.ENXIO || err == nil && blockOf(written.start) > block {
-			return max(offset, block), nil
-		}
-		block = blockOf(written.end + BlockBytes - 1)
+	if err != nil {
+		return 0, err
 	}
-	return size, err
+	return h.file.layout(ctx, size).NextHole(offset, size)
 }
 
-// nextWritten returns what the first extent has from offset on, or ENXIO if there is none.
-func (f *file) nextWritten(ctx context.Context, offset, size uint64) (_ stretch, err error) {
-	for offset < size {
-		var w window
-		if w, size, err = f.needWindow(ctx, offset); err != nil {
-			return stretch{}, err
+func (f *file) layout(ctx context.Context, knownSize uint64) Layout {
+	return func(offset uint64) (start, end uint64, err error) {
+		for size := knownSize; offset < size; {
+			var w window
+			if w, size, err = f.needWindow(ctx, offset); err != nil {
+				return 0, 0, err
+			}
+			if extents := w.overlapping(offset, w.through); len(extents) > 0 {
+				return max(offset, extents[0].Start), extents[0].End(), nil
+			}
+			offset = w.through
 		}
-		if extents := w.overlapping(offset, w.through); len(extents) > 0 {
-			return stretch{start: max(offset, extents[0].Start), end: extents[0].End()}, nil
-		}
-		offset = w.through
+		return 0, 0, syscall.ENXIO
 	}
-	return stretch{}, syscall.ENXIO
 }
 
 // sizeBeyond publishes this mount's writes, so that the extent map is the whole

@@ -115,28 +115,26 @@ func (f *File) Find(ctx context.Context, offset uint64, toData bool) (uint64, er
 	if offset >= f.Attr.Size {
 		return 0, syscall.ENXIO
 	}
-	for offset < f.Attr.Size {
-		w, err := f.windowAt(ctx, offset)
-		if err != nil {
-			return 0, err
-		}
-		for _, e := range w.extentsFrom(offset) {
-			if toData {
-				return max(offset, e.Start), nil
-			} else if e.Start > offset {
-				break
-			}
-			offset = e.End()
-		}
-		if !toData && offset < w.to {
-			return offset, nil
-		}
-		offset = w.to
-	}
 	if toData {
-		return 0, syscall.ENXIO
+		return f.layout(ctx).NextData(offset)
 	}
-	return f.Attr.Size, nil
+	return f.layout(ctx).NextHole(offset, f.Attr.Size)
+}
+
+func (f *File) layout(ctx context.Context) client.Layout {
+	return func(offset uint64) (start, end uint64, _ error) {
+		for offset < f.Attr.Size {
+			w, err := f.windowAt(ctx, offset)
+			if err != nil {
+				return 0, 0, err
+			}
+			if extents := w.extentsFrom(offset); len(extents) > 0 {
+				return max(offset, extents[0].Start), extents[0].End(), nil
+			}
+			offset = w.to
+		}
+		return 0, 0, syscall.ENXIO
+	}
 }
 
 // extentsFrom returns those that have bytes at or beyond an offset.
