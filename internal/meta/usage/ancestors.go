@@ -17,7 +17,7 @@ import (
 
 const (
 	rememberedParents = 1 << 16
-	// A parent that was read longer ago than parentLife is used once more, while it is read again.
+	// A parent is used for parentLife after it was read. One that is in use is read again halfway, so that no call waits for that.
 	parentLife = 2 * time.Second
 )
 
@@ -118,7 +118,8 @@ type parents struct {
 }
 
 type parentage struct {
-	parent       paddock.Inode
+	parent paddock.Inode
+	// readAt is zero if the last read failed.
 	readAt       time.Time
 	isRefreshing atomic.Bool
 }
@@ -134,14 +135,18 @@ func (p parents) remember(at level) {
 	}
 }
 
-// parentOf returns what the inode's parent lately was. If that cannot be read in time it returns zero,
+// parentOf returns what the inode's parent lately was. If that cannot be read in time it returns the last that it knew, or zero,
 // and does so until it can, so that no call waits long for a partition that only has its ancestors.
 func (t *term) parentOf(ctx context.Context, id paddock.Inode) paddock.Inode {
 	known, ok := t.parents.Get(id)
 	if !ok {
 		return t.readParent(ctx, id, &parentage{})
 	}
-	if time.Since(known.readAt) > parentLife && known.isRefreshing.CompareAndSwap(false, true) {
+	age := time.Since(known.readAt)
+	if age > parentLife && !known.readAt.IsZero() {
+		return t.readParent(ctx, id, known)
+	}
+	if age > parentLife/2 && known.isRefreshing.CompareAndSwap(false, true) {
 		go t.readParent(t.ctx, id, known)
 	}
 	return known.parent
