@@ -241,6 +241,15 @@ func (d *draft) reportLoss(heard bool) {
 	d.report(func(ctx context.Context) error { return d.sendIntent(ctx, api.SetIntentRequest{Loss: loss}) })
 }
 
+// LeaveIncomplete marks the file so, though it drops nothing and fails nobody. It must come before Release.
+func (h *Handle) LeaveIncomplete() {
+	d := h.draft
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	mark := &schema.Intent{Number: d.file.client.losses.number(), Version: d.file.attr.Version, State: schema.Unfinished, Lasting: true}
+	d.report(func(ctx context.Context) error { return d.sendIntent(ctx, api.SetIntentRequest{Loss: mark}) })
+}
+
 // report makes a call in the background, after the draft's earlier ones, until it has an answer or the epoch has ended. It needs file.mu.
 func (d *draft) report(call func(context.Context) error) {
 	c, ctx := d.file.client, d.life.lease.Context()

@@ -120,6 +120,14 @@ func (ls *losses) add(attr *api.Attr, inode paddock.Inode, l *loss) {
 	}), l)
 }
 
+// number returns one that no loss will have.
+func (ls *losses) number() uint64 {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	ls.numbered++
+	return ls.numbered
+}
+
 // count is where somebody starts who need not hear of the losses so far.
 func (ls *losses) count() uint64 {
 	ls.mu.Lock()

@@ -58,7 +58,7 @@ type Call struct {
 	// CutShort, if not nil, reports whether a call that has returned may have lost its later parts.
 	CutShort func() bool
 	// Torn, if not nil, reports whether a call that has ended was killed before its last part. The file's writers then fail, as at an interrupted write.
-	// It must not wait.
+	// It runs under the file's mutex, so it must wait for nothing that needs this mount.
 	Torn func() bool
 	// Length, if not nil, returns the bytes of all its parts, or 0 if they cannot be seen. It is asked only while the first part is in hand.
 	Length func() uint64

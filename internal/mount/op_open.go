@@ -183,6 +183,7 @@ func (fs *filesystem) release(f *openFile) {
 	if c := fs.pagedCallOf(f.Inode()); c != nil && c.file == f {
 		fs.endPagedCall(c)
 	}
+	fs.releaseUnseen(f)
 	if f.LeavesStalePages() {
 		_ = f.record.Drop(context.Background()) // the recall after the fence goes on trying
 	}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -8,25 +9,26 @@ import (
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
-// The mount has no copy of the rest of a write by io_uring, io_submit(2) or a 32-bit program. Only the death of its thread can cut such a call short
-// without a true count. That may leave no trace, since the kernel makes no request for a part whose buffer it can no longer page in.
-// So the mount looks for the call's request in its caller's memory or ring. If the thread is dying when the call is found to be over, it goes by what it found:
+// The mount has no copy of the rest of a write by io_uring, io_submit(2) or a 32-bit program. Only the death of its program can cut such a call short
+// without a true count. That may leave no trace, since the kernel makes no request for a part whose buffer it can no longer page in. So there is one rule:
 //
-//   - A request ends where the last part does: the call is kept.
-//   - The kernel may have had another part to send, and a request goes further: the call is dropped, and the file's writers fail.
-//     The calls before it have been published first.
-//   - Neither: it is dropped only if a request has been withdrawn since, or a fatal signal has come.
+//	A call counts as whole only if its program outlived it, or if its bytes are all of a request that the program has made to that file.
 //
-// No call is dropped if its process has taken every result from its ring, and so has been told the true count.
+// Any other is dropped, and the file's writers fail. If a request showed that it went further, the calls before it have been published first.
+//
+// A ring's worker also ends with the thread that made it, and a program may take its results and then exit. /proc hints at both, and proves neither.
+// Such a call is kept in doubt: the file becomes incomplete, unless the program closes or syncs it.
 
-// An unseenCall is such a write, as of one of its parts.
+// An unseenCall is such a write, as of one of its parts. If no request was found, it may be several that follow each other.
 type unseenCall struct {
+	file         *openFile
 	thread       proc.Thread
-	serial, next uint64 // of the part that would follow
-	arrived      uint64 // bytes
-	ended        bool   // by its request
-	goesOn       bool
+	serial, next uint64               // of the part that would follow
+	arrived      uint64               // bytes
+	requests     []proc.VectoredWrite // that begin with just those
+	ended        bool                 // one of them has no more
 	rings        *proc.HeldRings
+	program      *proc.Program
 	told         atomic.Bool // of an error, while its caller lived
 }
 
@@ -39,27 +41,34 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 	if writer.IsKernelThread() {
 		return nil, nil
 	}
-	c := &unseenCall{thread: writer.Thread, serial: part.Call.Serial, next: part.Offset + length, arrived: length}
-	if last != nil && !last.ended && last.thread == c.thread && last.serial == c.serial && last.next == part.Offset && !last.told.Load() {
-		c.arrived += last.arrived
-	}
+	c := &unseenCall{file: f, thread: writer.Thread, serial: part.Call.Serial, next: part.Offset + length}
 	if writer.ServesRing() {
 		c.rings = c.thread.HoldBusyRings()
 	}
-	c.compare(f, part, writer, writer.WriteRequests(c.rings))
+	begins := last == nil || last.ended || last.told.Load() || !f.Continues(part) || last.thread != c.thread || last.next != part.Offset
+	if begins {
+		c.requests = writer.WriteRequests(c.rings, proc.File{Device: fs.number, Inode: uint64(r.inode)}, part.Offset, part.Append)
+	} else {
+		c.requests, c.arrived, c.program = slices.Clone(last.requests), last.arrived, last.program
+	}
+	c.match(part.Data)
 	if c.ended {
 		c.rings.Close()
 	} else if c.rings != nil {
 		time.AfterFunc(ringsHeldFor, c.rings.Close)
 	}
-	if c.goesOn && (last == nil || last.ended || !f.Continues(part)) {
+	if begins && !c.ended && (len(c.requests) > 0 || length == maxPartBytes) {
 		fs.between(r.inode, 0)
 		if err := f.Publish(r.ctx); err != nil {
 			return c, err
 		}
 	}
-	process, replaceable := writer.Process(), c.goesOn && !writer.ServesRing() && writer.WritesOwnMemory() && writer.IsReplaceable()
-	pagesIn := writer.WritesOwnMemory() && (f.direct || c.next%4096 == 0)
+	// The bytes of a splice(2) are the kernel's, so only a withdrawal can end it early.
+	mayGoOn := !c.ended && writer.WritesOwnMemory()
+	if mayGoOn && c.program == nil {
+		c.program = fs.programs.Of(writer)
+	}
+	replaceable := mayGoOn && writer.IsReplaceable()
 	// A synced call through the pages that finished has sent an FSYNC, which ended it while the thread lived.
 	unsynced := synced && !f.direct
 	if unsynced && !part.Append && !call.NamesOffset() {
@@ -67,8 +76,17 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 	}
 	part.Call.Torn = func() bool {
 		defer c.rings.Close()
-		doubted := c.goesOn || unsynced || !c.ended && (fs.device.LastWithdrawn() > unique || pagesIn && process.DiesOfSignal())
-		return doubted && !c.told.Load() && (replaceable || c.thread.IsDying()) && !c.rings.AreReaped()
+		suspect := mayGoOn || unsynced || !c.ended && (fs.device.LastWithdrawn() > unique || length == maxPartBytes)
+		if !suspect || c.told.Load() || !replaceable && !c.thread.IsDying() {
+			return false
+		}
+		if !c.rings.AreReaped() && !c.program.SeemsToRun() {
+			return true
+		}
+		if !c.ended {
+			fs.doubt(c)
+		}
+		return false
 	}
 	// A withdrawal shows only once a later request has been read. The probe makes one.
 	returned := part.Call.Returned
@@ -76,22 +94,44 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 	return c, nil
 }
 
-// compare sets ended and goesOn.
-//
-// The kernel ends a part early at maxPartBytes. Otherwise it ends a direct one only at maxPartPages runs of memory,
-// and one through the pages only at the end of a page that it has filled in part, or at a kill.
-func (c *unseenCall) compare(f *openFile, part *client.Part, writer *proc.Caller, requests []proc.WriteRequest) {
-	length := uint64(len(part.Data))
-	stopsEarly := !f.direct && c.next%4096 == 0 && (length < 4096 || writer.Thread.IsKilled())
-	for _, w := range requests {
-		ends, passes := w.Offset+w.Length == c.next, w.Offset <= part.Offset && w.Offset+w.Length > c.next
-		if w.Offset == proc.NoOffset || part.Append {
-			ends, passes = w.Length == c.arrived || w.Length == length, w.Length > length
-		}
-		c.ended = c.ended || ends
-		c.goesOn = c.goesOn || passes && (stopsEarly || f.direct && mayFillPart(len(part.Data), w.Buffers))
+// match takes in a part, and keeps the requests that go on with its bytes.
+func (c *unseenCall) match(data []byte) {
+	from := c.arrived
+	c.arrived += uint64(len(data))
+	ends := func(w proc.VectoredWrite) bool { return w.Length() == c.arrived && w.Has(from, data) }
+	if c.ended = slices.ContainsFunc(c.requests, ends); !c.ended {
+		c.requests = slices.DeleteFunc(c.requests, func(w proc.VectoredWrite) bool { return w.Length() <= c.arrived || !w.Has(from, data) })
 	}
-	c.goesOn = !c.ended && (c.goesOn || length == maxPartBytes)
+}
+
+// A doubt is of a call that has been kept, though it may have been cut short.
+type doubt struct {
+	file    *openFile
+	program *proc.Program // nil if none can end it
+}
+
+func (fs *filesystem) doubt(c *unseenCall) {
+	inode := c.file.Inode()
+	if earlier, found := fs.doubts.LoadOrStore(inode, doubt{c.file, c.program}); found && !earlier.(doubt).program.IsSame(c.program) {
+		fs.doubts.Store(inode, doubt{file: c.file})
+	}
+}
+
+// vouch is for the end of a close or a sync. A program that makes one has outlived its calls.
+func (fs *filesystem) vouch(r *request) {
+	if d, found := fs.doubts.Load(r.inode); found && d.(doubt).program.Includes(r.asker()) {
+		fs.doubts.CompareAndDelete(r.inode, d)
+	}
+}
+
+// releaseUnseen is for a RELEASE, which shows that all the open file's calls are over.
+func (fs *filesystem) releaseUnseen(f *openFile) {
+	if c := f.unseen.Load(); c != nil && f.Continues(&client.Part{Offset: c.next, Call: &client.Call{Thread: uint32(c.thread), Serial: c.serial}}) {
+		fs.between(f.Inode(), uint32(c.thread))
+	}
+	if d, found := fs.doubts.Load(f.Inode()); found && d.(doubt).file == f && fs.doubts.CompareAndDelete(f.Inode(), d) {
+		f.LeaveIncomplete()
+	}
 }
 
 // supersede is for the outcome of any part. Next is nil unless that part is of an unseen call.

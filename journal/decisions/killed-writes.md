@@ -47,8 +47,30 @@ And a thread that calls `execve` takes over the first thread's number, so that t
 
 We did not build a look at the worker just after each reply, which would race with the program's exit.
 
-**What is left** is a write whose request cannot be found, as when its ring's entry has been used again. To drop it would lose finished writes, and to refuse it would fail any busy ring. It is kept, as before, and `docs/races.md` lists that.
-A cure would be to read `/dev/fuse` by `splice`, since the pipe then shows how many runs of memory a part has. Every request would pay for it.
+### A write whose request cannot be found
+
+That left a write whose ring's entry or vector had been used again. It was kept. `unfound-write-cut-by-an-exit-is-absent` links the write to a read of a pipe, covers its tracks in one of five ways, and lets it begin.
+With a 32-bit `io_submit` as a sixth, all 24 writes that an exit or an `execve` cut short were published in part, and could be renamed into place.
+Two of the ways showed that a request that *was* found proved nothing either: any entry with the right offset and length counted, for any file and with any bytes.
+
+| Option | Outcome |
+|---|---|
+| Read `/dev/fuse` by `splice`, to count a part's runs of memory | We had called this the cure, and were wrong. `fuse_copy_page` copies a caller's pages into the pipe, so their bounds do not show. |
+| Look at the worker just after each reply | Not built. It races with the exit of a program that has finished. |
+| Drop every call that is not proved whole | Not built. A busy ring that takes all its results and exits without `close` would lose its last 2 s. So would a program whose writing thread ends before the `close`, since the ring's worker ends with it. |
+| Keep every such call, and mark the file incomplete | Not built. It loses nothing, but a reader would see each torn write. |
+| **Drop it unless it is proved whole. Where `/proc` hints that it is whole, keep it and mark the file** | 0 of 24 torn. Every write that was closed or synced is whole, and can be renamed. |
+
+There are two proofs. The program outlived the call: its thread lived when the call was over, or the same program has since closed or synced the file. Or the bytes that came are all of a request to that file, so that the file is as a whole call would leave it.
+A program is known by its `/proc/PID/mem`, which stays with the memory that it was opened for, and so shows an `execve`.
+
+The two hints can each be wrong. A multishot request upsets the counts of a ring, and a thread that is in the middle of an exit looks like one that computes. So they choose only between a dropped write and an incomplete file.
+
+**What it costs.** A program whose last request is not found, and that exits without `close`, leaves an incomplete file. If its ring still has a request pending, such as a timeout, it also loses what was unpublished, which it used to keep.
+After one part without a request, the parts that follow on from it count as one call until the next publication. Each part whose request is found costs one more copy of its bytes, which we did not time.
+
+**What is taken on trust.** `/proc` does not say which inode a ring's registered file is. So a request through one counts if its offset, length and bytes agree.
+To be misled, the mount must miss the true request, and find one to another registered file with exactly the bytes that had come.
 
 Each part from a ring costs a listing of the process's descriptors and a copy of the ring's entries. An unseen call of several parts waits for a publication, and a `writev` costs one look at its signals.
 

@@ -3,6 +3,7 @@ package proc
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -97,14 +98,16 @@ func (t Thread) ReadOf(call Call, inode, offset uint64) (_ Read, seen bool) {
 }
 
 func (t Thread) submitted(call Call, opcodes ...uint16) (requests []iocb, all bool) {
-	addresses := make([]byte, 8*min(call.Args[1], maxSubmitted))
-	if !t.readMemory(call.Args[2], addresses) {
+	word := call.wordBytes()
+	mask := uint64(math.MaxUint64) >> (64 - 8*word)
+	addresses := make([]byte, word*int(min(call.Args[1]&mask, maxSubmitted)))
+	if !t.readMemory(call.Args[2]&mask, addresses) {
 		return nil, false
 	}
 	var request iocb
 	encoded := make([]byte, binary.Size(request))
-	for address := range slices.Chunk(addresses, 8) {
-		if !t.readMemory(binary.NativeEndian.Uint64(address), encoded) {
+	for address := range slices.Chunk(addresses, word) {
+		if !t.readMemory(wordIn(address), encoded) {
 			return requests, false
 		}
 		binary.Decode(encoded, binary.NativeEndian, &request) // fails only if it is given too few bytes

@@ -9,34 +9,42 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A WriteRequest is a write that a program has asked for by io_uring, io_submit(2) or a 32-bit call.
-type WriteRequest struct {
-	Offset, Length uint64
-	Buffers        int
-}
+// noOffset is that of a request which goes by its open file's.
+const noOffset = math.MaxUint64
 
-// NoOffset is the Offset of a request that is not known to name one.
-const NoOffset = math.MaxUint64
-
-// WriteRequests returns those of which the caller may be carrying out one. They may be to any file. Rings is nil unless it ServesRing.
+// WriteRequests returns the writes to the file, by io_uring, io_submit(2) or a 32-bit call, that may begin at the offset. An append may name any.
+// Rings is nil unless the caller ServesRing.
 // A ring also shows requests that are long over, and no longer shows one whose entry the program has used again.
-func (c *Caller) WriteRequests(rings *HeldRings) (requests []WriteRequest) {
-	t, call := c.Thread, c.Call()
+func (c *Caller) WriteRequests(rings *HeldRings, file File, offset uint64, appends bool) (requests []VectoredWrite) {
+	t, call, ofFile := c.Thread, c.Call(), map[uint32]bool{}
+	isOfFile := func(descriptor uint32) bool {
+		if _, known := ofFile[descriptor]; !known {
+			d, found := t.Descriptor(descriptor)
+			ofFile[descriptor] = found && d.MayBeOf(file)
+		}
+		return ofFile[descriptor]
+	}
+	mayBegin := func(at uint64) bool { return appends || at == offset || at == noOffset }
+	address, count := uint64(uint32(call.Args[1])), uint64(uint32(call.Args[2]))
 	switch {
 	case call.is386(sysWrite386, sysPwrite386):
-		return []WriteRequest{t.request(NoOffset, 0, uint64(uint32(call.Args[2])), 0)}
+		return []VectoredWrite{t.request(address, count, 0)}
 	case call.is386(sysWritev386, sysPwritev386, sysPwritev2386):
-		return []WriteRequest{t.request(NoOffset, uint64(uint32(call.Args[1])), uint64(uint32(call.Args[2])), 4)}
-	case call.Number == unix.SYS_IO_SUBMIT:
+		return []VectoredWrite{t.request(address, count, 4)}
+	case call.Number == unix.SYS_IO_SUBMIT || call.is386(sysIOSubmit386):
 		writes, _ := t.submitted(call, aioPwrite, aioPwritev)
 		for _, w := range writes {
-			requests = append(requests, t.request(w.Offset, w.Address, w.Count, map[uint16]int{aioPwritev: 8}[w.Opcode]))
+			if mayBegin(w.Offset) && isOfFile(w.Descriptor) {
+				requests = append(requests, t.request(w.Address, w.Count, map[uint16]int{aioPwritev: call.wordBytes()}[w.Opcode]))
+			}
 		}
 	case rings != nil:
+		const registeredFile = 1 // IOSQE_FIXED_FILE; /proc does not say which inode that is
+		order := binary.NativeEndian
 		for entry := range slices.Chunk(rings.entries(), ringEntryBytes) {
-			if word, writes := ringWrites[entry[0]]; writes {
-				order := binary.NativeEndian
-				requests = append(requests, t.request(order.Uint64(entry[8:]), order.Uint64(entry[16:]), uint64(order.Uint32(entry[24:])), word))
+			word, writes := ringWrites[entry[0]]
+			if writes && mayBegin(order.Uint64(entry[8:])) && (entry[1]&registeredFile != 0 || isOfFile(order.Uint32(entry[4:]))) {
+				requests = append(requests, t.request(order.Uint64(entry[16:]), uint64(order.Uint32(entry[24:])), word))
 			}
 		}
 	}
@@ -44,19 +52,38 @@ func (c *Caller) WriteRequests(rings *HeldRings) (requests []WriteRequest) {
 }
 
 // request is for count bytes at the address if word is 0, and otherwise for a vector of count buffers, each described by two words of that many bytes.
-// The Length is 0 if the vector cannot be read.
-func (t Thread) request(offset, address, count uint64, word int) WriteRequest {
+// It has no buffers if the vector cannot be read.
+func (t Thread) request(address, count uint64, word int) VectoredWrite {
 	const maxBuffers = 1024 // the kernel's own limit
-	if word == 0 {
-		return WriteRequest{offset, min(count, maxCallBytes), 1}
+	switch word {
+	case 0:
+		return t.writeOfBuffer(address, count)
+	case 8:
+		return t.writeOfVector(address, count)
 	}
-	w := WriteRequest{Offset: offset, Buffers: int(min(count, maxBuffers))}
-	if vector := make([]byte, 2*word*w.Buffers); t.readMemory(address, vector) {
+	w := VectoredWrite{thread: t}
+	if vector := make([]byte, 2*word*int(min(count, maxBuffers))); t.readMemory(address, vector) {
 		for buffer := range slices.Chunk(vector, 2*word) {
-			w.Length = min(w.Length+uint64(binary.NativeEndian.Uint32(buffer[word:])), maxCallBytes)
+			w.buffers = append(w.buffers, struct{ Address, Length uint64 }{wordIn(buffer[:word]), wordIn(buffer[word:])})
 		}
 	}
 	return w
+}
+
+// wordIn decodes one of 4 or 8 bytes.
+func wordIn(encoded []byte) uint64 {
+	if len(encoded) == 4 {
+		return uint64(binary.NativeEndian.Uint32(encoded))
+	}
+	return binary.NativeEndian.Uint64(encoded)
+}
+
+// wordBytes returns the size of a pointer in an io_submit(2).
+func (c Call) wordBytes() int {
+	if c.is386(sysIOSubmit386) {
+		return 4
+	}
+	return 8
 }
 
 const ringEntryBytes = 64
