@@ -24,6 +24,7 @@ func newTrashPurgeCommand() *cobra.Command {
 		Short: "Free the trash at a path and below it, for good",
 		Long: `Purge frees what you could restore at PATH and below it. PATH may have been deleted itself. Live files are not touched.
 It enters no mount point, and follows no symbolic link below PATH or at its end, unless a slash comes after that.
+A PATH that ends in a slash names only directories, and spares deleted files of that name.
 It names what it has to leave, and then exits with 1. If it is interrupted, run it again.`,
 		Example: `  paddock trash purge /mnt/farm/shows/lantern/sh010`,
 		Args:    cobra.ExactArgs(1),
@@ -42,12 +43,14 @@ func purgeTrash(ctx context.Context, given string) error {
 		}
 	}
 	// What the trash holds does not decide where a link leads, or a second run could purge another place than the first.
-	path, _, err := findTrash(ctx, given, func(context.Context, string, bool) (bool, error) { return !strings.HasSuffix(given, "/"), nil })
+	last := given[strings.LastIndexByte(given, '/')+1:]
+	onlyDirs := last == "" || last == "." || last == ".."
+	path, _, err := findTrash(ctx, given, func(context.Context, string, bool) (bool, error) { return !onlyDirs, nil })
 	if err != nil {
 		return err
 	}
 	count, told := func(entries uint64) string { return english.Plural(int(entries), "entry", "entries") }, time.Now()
-	purged, err := trash.Purge(ctx, mount.Trash{}, path, func(entries uint64) {
+	purged, err := trash.Purge(ctx, mount.Trash{}, path, onlyDirs, func(entries uint64) {
 		if time.Since(told) >= 2*time.Second {
 			told = time.Now()
 			fmt.Fprintf(os.Stderr, "%s so far\n", count(entries))

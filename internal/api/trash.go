@@ -143,6 +143,8 @@ type DeletedDir struct {
 type PurgeOrder struct {
 	Via          []TrashName
 	Only, Permit string
+	// OnlyDirs spares whatever else has had the name in Only.
+	OnlyDirs bool
 }
 
 // A PurgeReport is the mount's answer. Errno, unless it is zero, says why it stopped early.

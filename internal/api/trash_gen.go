@@ -490,8 +490,8 @@ func (z *ListTrashRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *PurgeOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Via)))
 	for za0001 := range z.Via {
 		// array header, size 2
@@ -501,6 +501,7 @@ func (z *PurgeOrder) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Only)
 	o = msgp.AppendString(o, z.Permit)
+	o = msgp.AppendBool(o, z.OnlyDirs)
 	return
 }
 
@@ -580,6 +581,14 @@ func (z *PurgeOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OnlyDirs, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OnlyDirs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -598,7 +607,7 @@ func (z *PurgeOrder) Msgsize() (s int) {
 	for za0001 := range z.Via {
 		s += 1 + msgp.StringPrefixSize + len(z.Via[za0001].Name) + msgp.Int64Size
 	}
-	s += msgp.StringPrefixSize + len(z.Only) + msgp.StringPrefixSize + len(z.Permit)
+	s += msgp.StringPrefixSize + len(z.Only) + msgp.StringPrefixSize + len(z.Permit) + msgp.BoolSize
 	return
 }
 

@@ -50,7 +50,7 @@ func (c *Client) PurgeTrash(ctx context.Context, who Caller, dir paddock.Inode, 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	p := &purge{client: c, who: who, isPermitted: isPermitted, stop: stop, workers: semaphore.NewWeighted(purgesAtOnce)}
-	p.empty(ctx, purgedDir{inode: dir, via: order.Via, path: "."}, order.Only)
+	p.empty(ctx, purgedDir{inode: dir, via: order.Via, path: "."}, order.Only, order.OnlyDirs)
 	if err := context.Cause(ctx); err != nil || !p.isDue() {
 		return p.report, err
 	}
@@ -66,7 +66,7 @@ func (p *purge) isDue() bool {
 
 func (p *purge) goesOn(ctx context.Context) bool { return ctx.Err() == nil && !p.isDue() }
 
-func (p *purge) empty(ctx context.Context, dir purgedDir, only string) {
+func (p *purge) empty(ctx context.Context, dir purgedDir, only string, onlyDirs bool) {
 	for request := (api.ListTrashRequest{Dir: dir.inode, Via: dir.via, Only: only}); p.goesOn(ctx); {
 		page, err := p.client.listTrashPage(ctx, p.who, request)
 		if err != nil {
@@ -76,6 +76,7 @@ func (p *purge) empty(ctx context.Context, dir purgedDir, only string) {
 		if page.Withholds {
 			p.fail(dir, syscall.EACCES)
 		}
+		page.Entries = slices.DeleteFunc(page.Entries, func(e api.TrashEntry) bool { return onlyDirs && !e.IsDir() })
 		if len(page.Entries) > 0 && !p.isPermitted {
 			p.stop(api.ErrNeedsPermit)
 		}
@@ -101,12 +102,12 @@ func (p *purge) dropTrees(ctx context.Context, dir purgedDir, names []api.TrashN
 			inside.path = longer
 		}
 		if emptied = append(emptied, tree.TrashName); !p.workers.TryAcquire(1) {
-			p.empty(ctx, inside, "")
+			p.empty(ctx, inside, "", false)
 			continue
 		}
 		below.Go(func() {
 			defer p.workers.Release(1)
-			p.empty(ctx, inside, "")
+			p.empty(ctx, inside, "", false)
 		})
 	}
 	below.Wait()

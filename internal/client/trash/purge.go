@@ -48,16 +48,17 @@ type purge struct {
 
 // Purge frees all that the user may restore at a path and below it. It tells progress how many entries have gone so far.
 // A deleted directory goes after its contents, so a second call finishes what a first has left.
-func Purge(ctx context.Context, fs Filesystem, at string, progress func(entries uint64)) (Purged, error) {
+// OnlyDirs spares whatever has had that very path and is no directory.
+func Purge(ctx context.Context, fs Filesystem, at string, onlyDirs bool, progress func(entries uint64)) (Purged, error) {
 	emptying, ctx := errgroup.WithContext(ctx)
 	emptying.SetLimit(directoriesAtOnce)
 	p := &purge{walk: walk{ctx, fs}, emptying: emptying, progress: progress, result: Purged{Left: map[string]error{}}}
-	emptying.Go(func() error { return p.begin(at) })
+	emptying.Go(func() error { return p.begin(at, onlyDirs) })
 	err := emptying.Wait()
 	return p.result, err
 }
 
-func (p *purge) begin(at string) error {
+func (p *purge) begin(at string, onlyDirs bool) error {
 	parents, err := p.parents(at)
 	if err != nil {
 		return err
@@ -65,7 +66,7 @@ func (p *purge) begin(at string) error {
 	for _, parent := range parents {
 		dir, err := p.fs.Open(parent.base)
 		if err == nil {
-			err = p.order(dir, at, api.PurgeOrder{Via: parent.via, Only: path.Base(at)})
+			err = p.order(dir, at, api.PurgeOrder{Via: parent.via, Only: path.Base(at), OnlyDirs: onlyDirs})
 			dir.Close()
 		}
 		if err := unlessOutOfSight(at, err); err != nil {
@@ -79,7 +80,10 @@ func (p *purge) begin(at string) error {
 			return p.unlessLeft(at, err)
 		}
 		return p.empty(dir, at)
-	case err != nil && p.result.Entries == 0 && len(p.result.Left) == 0:
+	case p.result.Entries > 0 || len(p.result.Left) > 0:
+	case err == nil && onlyDirs:
+		return fmt.Errorf("%q: %w", at, syscall.ENOTDIR)
+	case err != nil:
 		return fmt.Errorf("%q: %w", at, ErrNothingToPurge)
 	}
 	return nil

@@ -301,7 +301,7 @@ func TestOnePartitionsRenewalKeepsTheTrashOfAll(t *testing.T) {
 }
 
 func (c *Cluster) purge(m *Mount, at string) (trash.Purged, error) {
-	return trash.Purge(c.ctx, trashOn{m}, at, func(uint64) {})
+	return trash.Purge(c.ctx, trashOn{m}, at, false, func(uint64) {})
 }
 
 func TestAPurgeFreesAllOnFullDisks(t *testing.T) {
