@@ -101,10 +101,13 @@ func describeReport(w io.Writer, report *check.Report, began time.Time, advice s
 	}
 	listPaths(w, "These files have lost data, and must be made again:", report.DamagedPaths)
 	listPaths(w, "These files are still without data that was lost earlier:", report.LostPaths)
+	listPaths(w, "These files cannot be read, since no sound copy is within reach:", report.UnreadablePaths)
 	for _, server := range report.Unexamined {
-		fmt.Fprintf(w, "Block server %s did not answer, so its copies were not checked.\n", server)
+		fmt.Fprintf(w, "Block server %s did not answer or is catching up, so its copies were not all checked.\n", server)
 	}
 	switch {
+	case len(report.Unexamined) > 0:
+		fmt.Fprintf(w, "The check is incomplete. Problems found: %d, of which left: %d. Run it again once every block server is back.\n", report.Problems, report.Remaining)
 	case report.Remaining > 0:
 		fmt.Fprintf(w, "Problems left: %d. %s\n", report.Remaining, advice)
 	case report.Problems > 0:

@@ -14,6 +14,8 @@ import (
 
 type checked struct {
 	Files           int
+	Remaining       int
+	UnreadablePaths []string `json:"unreadable_paths"`
 	DamagedFiles    int      `json:"damaged_files"`
 	DamagedPaths    []string `json:"damaged_paths"`
 	RepairedExtents int      `json:"repaired_extents"`
@@ -98,4 +100,28 @@ func TestStatusTellsOfALossThatAScrubHasFound(t *testing.T) {
 		c.Run("scrub", "--once")
 		return !strings.Contains(c.Run("status").Stdout, warning)
 	})
+}
+
+func TestAScrubNamesFilesWhoseOnlyCopyWithinReachIsRotten(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "2", "--mounts", "1")
+	frames := map[string]string{"first": "one copy of this will rot", "second": "and of this too", "sound": "but not of this"}
+	for name, frame := range frames {
+		writeFile(t, c.Mount(1, name), frame)
+	}
+	c.Stop("block2")
+	if said := c.Run("scrub", "--once").Stdout; strings.Contains(said, "No problems") || !strings.Contains(said, "incomplete") {
+		t.Errorf("without a server it said %q", said)
+	}
+	rot(t, c, []byte(frames["first"]), "block1")
+	rot(t, c, []byte(frames["second"]), "block1")
+	for range 2 { // the first pass has the copy counted as unproved
+		report := expectCheck(t, c, 0, "scrub", "--once")
+		if slices.Sort(report.UnreadablePaths); report.Remaining != 2 || report.DamagedFiles != 0 || !slices.Equal(report.UnreadablePaths, []string{"/first", "/second"}) {
+			t.Errorf("the scrub gave %+v", report)
+		}
+	}
+	if said := c.Run("scrub", "--once").Stdout; strings.Contains(said, "No problems") || !strings.Contains(said, "/first") {
+		t.Errorf("it said %q", said)
+	}
 }

@@ -39,6 +39,12 @@ func ask[Request, Reply any](ctx context.Context, pool *wire.Pool, l arena.Layou
 
 // noteSilent says that a server's copies went unexamined. Silence is never evidence.
 func (x *examination) noteSilent(server string) {
+	x.noteUnsettled(server)
+	x.silent.Store(server, true)
+}
+
+// noteUnsettled is noteSilent for one that is still asked.
+func (x *examination) noteUnsettled(server string) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if !slices.Contains(x.reply.Silent, server) {
@@ -47,9 +53,16 @@ func (x *examination) noteSilent(server string) {
 }
 
 func (x *examination) isSilent(server string) bool {
+	_, silent := x.silent.Load(server)
+	return silent
+}
+
+func (x *examination) noteUnreadable(f Finding) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return slices.Contains(x.reply.Silent, server)
+	if len(x.reply.Unreadable) < maxFindingsOfAKind {
+		x.reply.Unreadable = append(x.reply.Unreadable, f)
+	}
 }
 
 // healingDuring runs look, and returns those of the servers that were not caught up all the while.

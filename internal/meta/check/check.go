@@ -159,6 +159,7 @@ func (e *examiner) examine(ctx context.Context, s *slice) (*sliceReply, error) {
 type examination struct {
 	*examiner
 	*slice
+	silent sync.Map // by name, the block servers that are asked no more
 
 	mu    sync.Mutex
 	reply sliceReply

@@ -99,6 +99,9 @@ func (x *examination) judgeCopies(ctx context.Context, k kv.Key) error {
 		f.Sound, f.Unsound = v.sound, v.unsound
 		x.report(f)
 	case v.awaitsSource && !s.offline:
+		if !inParts {
+			x.noteUnreadable(s.finding(BadCopy, "are corrupt, and no sound copy is within reach"))
+		}
 		// It cannot be mended yet. The report has its copy counted as unproved, and the next pass makes up for one that is lost.
 		ctx, cancel := context.WithTimeout(ctx, verifyTime)
 		defer cancel()
@@ -140,8 +143,12 @@ func (x *examination) settledVerdict(ctx context.Context, s *sighting) (v verdic
 		healing = append(healing, v.lacking...)
 	}
 	v.awaitsSource = len(v.sound) == 0 && len(v.unsound) > len(v.lacking)
+	corrupt := slices.DeleteFunc(slices.Clone(v.unsound), func(server string) bool { return slices.Contains(v.lacking, server) })
 	for _, server := range healing {
-		if len(v.sound) == 0 {
+		if len(v.sound) == 0 && slices.Contains(corrupt, server) {
+			x.noteUnsettled(server) // its other pieces may be unreadable too
+			v.unsound = nil
+		} else if len(v.sound) == 0 {
 			x.noteSilent(server)
 			v.unsound = nil
 		} else if slices.Contains(v.lacking, server) {

@@ -45,7 +45,7 @@ func (v *verifier) add(ctx context.Context, piece schema.Piece) error {
 	fitting := v.rows * int64(verifyTime) / int64(time.Since(asked)+1)
 	v.batch, v.verified, v.rows = nil, v.reply.Examined, max(min(fitting, 4*v.rows, maxVerifyRows), minVerifyRows)
 	// The next slice would wait for a silent server all over again.
-	v.late = time.Since(v.began) > dataSliceTime && len(v.reply.Silent) == 0
+	v.late = time.Since(v.began) > dataSliceTime && !slices.ContainsFunc(v.reply.Silent, v.isSilent)
 	return err
 }
 
@@ -66,7 +66,7 @@ func (x *examination) data(ctx context.Context) error {
 		k := rows.Key()
 		var e schema.Extent
 		decoded := decodeExtent(k, rows.Value(), &e)
-		enough := x.reply.Examined >= int64(x.Limit) || len(x.reply.Findings) >= maxSuspects || v.late
+		enough := x.reply.Examined >= int64(x.Limit) || len(x.reply.Findings)+len(x.reply.Unreadable) >= maxSuspects || v.late
 		if enough && inodeOf(k) > last {
 			x.reply.Next = uint64(inodeOf(k))
 			break

@@ -35,6 +35,7 @@ func ScrubOnce(ctx context.Context, router *route.Router, options Options) (*Rep
 		return nil, err
 	}
 	var totals schema.ScrubPass
+	var unreadable []Finding
 	for _, step := range []struct {
 		name  string
 		parts []part
@@ -47,6 +48,7 @@ func ScrubOnce(ctx context.Context, router *route.Router, options Options) (*Rep
 		err := p.examine(ctx, step.name, slice{FinishCuts: true}, step.parts, func(reply *sliceReply) {
 			report.noteSlice(reply)
 			found.Files, found.Untidy = found.Files+reply.Files, append(found.Untidy, reply.Untidy...)
+			unreadable = append(unreadable, report.addOnline(reply.Unreadable, options.Found)...)
 			found.Silent = report.Unexamined
 			report.PendingBytes += reply.PendingBytes
 			found.Findings = append(found.Findings, report.addOnline(reply.Findings, options.Found)...)
@@ -56,7 +58,8 @@ func ScrubOnce(ctx context.Context, router *route.Router, options Options) (*Rep
 		}
 		p.mendOnline(ctx, &found, &totals, options.Log, func(*Finding, bool) {})
 	}
-	report.Files, report.Remaining = totals.Files, totals.Unmended
+	report.Files, report.Remaining = totals.Files, totals.Unmended+int64(len(unreadable))
+	report.noteUnreadable(unreadable)
 	report.ReclaimedBytes, report.RepairedExtents = totals.ReclaimedBytes, totals.RepairedExtents
 	noteOutcome(ctx, router, report, before.Losses, options.Log)
 	return report, ctx.Err()

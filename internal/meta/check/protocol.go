@@ -187,6 +187,8 @@ type sliceReply struct {
 	// SizesTally stands for them in a first tally of nodesPart. DoubtsSizes says that a charge or a total may be wrong by itself.
 	SizesTally  uint64
 	DoubtsSizes bool
+	// Unreadable pieces are corrupt on some server, and sound on none that answered. They cannot be mended or called lost while any is away.
+	Unreadable []Finding
 }
 
 // A share is one slice's part in the sum that a directory's usage must satisfy.

@@ -1549,8 +1549,8 @@ func (z *slice) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *sliceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Findings)))
 	for za0001 := range z.Findings {
@@ -1591,6 +1591,14 @@ func (z *sliceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.SizesTally)
 	o = msgp.AppendBool(o, z.DoubtsSizes)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreadable)))
+	for za0006 := range z.Unreadable {
+		o, err = z.Unreadable[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreadable", za0006)
+			return
+		}
+	}
 	return
 }
 
@@ -1792,6 +1800,31 @@ func (z *sliceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreadable")
+			return
+		}
+		if zb0007 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unreadable) >= int(zb0007) {
+			z.Unreadable = (z.Unreadable)[:zb0007]
+		} else {
+			z.Unreadable = make([]Finding, zb0007)
+		}
+		for za0006 := range z.Unreadable {
+			bts, err = z.Unreadable[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unreadable", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1822,6 +1855,9 @@ func (z *sliceReply) Msgsize() (s int) {
 	for za0005 := range z.Shares {
 		s += z.Shares[za0005].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0006 := range z.Unreadable {
+		s += z.Unreadable[za0006].Msgsize()
+	}
 	return
 }

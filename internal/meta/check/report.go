@@ -22,6 +22,8 @@ type Report struct {
 	DamagedPaths []string `json:"damaged_paths"`
 	// LostPaths are files whose loss an earlier repair reported. They fail to read until they are replaced.
 	LostPaths []string `json:"lost_paths"`
+	// UnreadablePaths are files with corrupt bytes of which only a server that is away can have a sound copy.
+	UnreadablePaths []string `json:"unreadable_paths,omitempty"`
 	// PendingBytes belong to no file, and are being written or are about to be freed. They are no problem.
 	PendingBytes uint64 `json:"pending_bytes"`
 
@@ -33,7 +35,7 @@ type Report struct {
 
 	ReclaimedBytes  uint64 `json:"reclaimed_bytes"`
 	RepairedExtents int64  `json:"repaired_extents"`
-	// Unexamined names block servers that did not answer.
+	// Unexamined names block servers that did not answer, or were catching up.
 	Unexamined []string `json:"unexamined,omitempty"`
 
 	seed          maphash.Seed
@@ -95,6 +97,15 @@ func (r *Report) noteDamage(f *Finding) {
 	if r.DamagedFiles++; len(r.DamagedPaths) < maxListed {
 		r.places[f.Inode] = len(r.DamagedPaths)
 		r.DamagedPaths = append(r.DamagedPaths, f.Path)
+	}
+}
+
+func (r *Report) noteUnreadable(findings []Finding) {
+	listed := map[paddock.Inode]bool{}
+	for _, f := range findings {
+		if !listed[f.Inode] && len(listed) < maxListed {
+			listed[f.Inode], r.UnreadablePaths = true, append(r.UnreadablePaths, f.Path)
+		}
 	}
 }
 
