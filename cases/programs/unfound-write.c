@@ -56,6 +56,8 @@ static int write_by_ring(void) {
 		entries[1] = (struct io_uring_sqe){.opcode = IORING_OP_WRITE, .fd = way == OTHER_FILE ? memfd_create("other", 0) : fd,
 						   .addr = (long)(way == OTHER_FILE ? present : other), .len = PRESENT * EACH, .off = START};
 	must(write(gate[1], "", 1) == 1);
+	while (ending <= EXECUTES) // the worker may be killed first, and a thread that looked could then be told the true count
+		pause();
 	unsigned *tail = (void *)(queues + p.cq_off.tail);
 	while (__atomic_load_n(tail, __ATOMIC_ACQUIRE) < 2)
 		syscall(SYS_io_uring_enter, ring, 0, 2, flags | IORING_ENTER_GETEVENTS, 0, 0);
@@ -79,7 +81,9 @@ static int write_by_submit(void) {
 }
 
 static void *write_record(void *unused) {
-	must((way == SUBMIT_386 ? write_by_submit() : write_by_ring()) == BUFFERS * EACH);
+	int result = way == SUBMIT_386 ? write_by_submit() : write_by_ring();
+	if (result != BUFFERS * EACH)
+		cannot_run("a write whose %s gave %d, in a task that was to have %s", ways[way], result, endings[ending]);
 	return unused;
 }
 
