@@ -122,16 +122,16 @@ func (t *term) end(e paddock.Epoch, reason string) {
 		close(tenant.fenced)
 		lease := max(tenant.lease, t.Length)
 		if t.mu.Unlock(); isUnwarned(reason) && wait.For(t.ctx, lease) {
-			insist(t.ctx, func() error { return t.voidShared(e) })
+			insist(t.ctx, func() error { return t.voidDelegations(e) })
 		}
 	})
 }
 
 func isUnwarned(reason string) bool { return reason != reasonExpired && reason != reasonLeft }
 
-// voidShared is for a lease after a fence that came unwarned, when the mount's shared delegations have lapsed.
+// voidDelegations is for a lease after a fence that came unwarned, when the mount's delegations have lapsed.
 // If the term ends first, each is revoked a lease after its recall, or swept.
-func (t *term) voidShared(e paddock.Epoch) error {
+func (t *term) voidDelegations(e paddock.Epoch) error {
 	var group errgroup.Group
 	for p := range paddock.Partition(t.DB.Partitions()) {
 		group.Go(func() error {

@@ -12,8 +12,11 @@ import (
 
 // A file's exclusive delegation is the Writer in its record, and each shared one is a row of Readers.
 // A delegation is void once this partition refuses its epoch, which can then publish nothing here.
-// But after a fence that came unwarned, a shared one stands for a lease more (lease/fence.go).
+// But after a fence that came unwarned, its kernel may still have pages. So either kind stands as a shared one for a lease more (lease/fence.go).
 // While there is a Writer, all Readers are void.
+
+// demotedGrant is the GrantOf a shared delegation that was exclusive until its fence.
+const demotedGrant = 1
 
 // Delegate sets the caller's delegation. A release succeeds even if the file is gone, and then returns no attributes.
 func (c *Call) Delegate(r *api.DelegateRequest) (*api.Attr, error) {
@@ -37,10 +40,7 @@ func (c *Call) Delegate(r *api.DelegateRequest) (*api.Attr, error) {
 		file.forfeit(c.Tx)
 	}
 	if r.Mode == api.Shared {
-		if c.Tx.Get(row) == nil {
-			c.Tx.Put(row, kv.CounterValue(max(c.Now, 1)))
-		}
-		c.Tx.Put(schema.ReaderKey(file.id, 0), kv.CounterValue(1))
+		file.addReader(c.Tx, epoch, max(c.Now, demotedGrant+1))
 		file.clearWriter(c.Tx)
 		return file.attr(), nil
 	}
@@ -70,9 +70,9 @@ func GrantOf(tx kv.Tx, id paddock.Inode, holder paddock.Epoch) int64 {
 }
 
 // Revoke ends a delegation that its holder has been slow to release. An exclusive one may guard
-// unpublished bytes, so it stays, unless its epoch is over and a salvage or damage has hidden that from this partition.
+// unpublished bytes, so it stays unless its epoch is over. If the fence came unwarned, it then becomes a shared one, which is recalled afresh.
 func Revoke(tx kv.Tx, id paddock.Inode, holder paddock.Epoch, grant int64) {
-	if grant != 0 && GrantOf(tx, id, holder) == grant || fenceRecorded(tx, holder) {
+	if GrantOf(tx, id, holder) == grant && (grant != 0 || fenceRecorded(tx, holder)) {
 		release(tx, id, holder, true)
 	}
 }
@@ -103,12 +103,23 @@ func (c *Call) loadToDelegate(id paddock.Inode, mode api.Delegation) (node, erro
 	return file, err
 }
 
+func (n node) addReader(tx kv.Tx, epoch paddock.Epoch, grant int64) {
+	if row := schema.ReaderKey(n.id, epoch); tx.Get(row) == nil {
+		tx.Put(row, kv.CounterValue(grant))
+	}
+	tx.Put(schema.ReaderKey(n.id, 0), kv.CounterValue(1))
+}
+
 // clearWriter leaves the record alone if it can, since writing it recalls it from every cache.
 func (n node) clearWriter(tx kv.Tx) {
-	if n.Writer != 0 {
-		n.Writer, n.Withheld = 0, n.Withheld && n.Torn
-		n.save(tx)
+	if n.Writer == 0 {
+		return
 	}
+	if StandingOf(tx, n.id.Partition(), n.Writer).Unwarned {
+		n.addReader(tx, n.Writer, demotedGrant)
+	}
+	n.Writer, n.Withheld = 0, n.Withheld && n.Torn
+	n.save(tx)
 }
 
 // conflicts returns the other epochs whose delegations rule out the one that is wanted.
@@ -117,7 +128,7 @@ func (n node) conflicts(tx kv.Tx, epoch paddock.Epoch, wanted api.Delegation) (l
 		if holder == epoch || holder == 0 {
 			return
 		}
-		if standing := StandingOf(tx, n.id.Partition(), holder); standing.Fenced && (holder == n.Writer || !standing.Unwarned) {
+		if standing := StandingOf(tx, n.id.Partition(), holder); standing.Fenced && (wanted == api.Shared || !standing.Unwarned) {
 			void = append(void, holder)
 		} else {
 			live = append(live, holder)

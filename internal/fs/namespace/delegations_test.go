@@ -43,6 +43,43 @@ func TestADelegationKeepsOthersFromChangingBytesUntilItsEpochIsFenced(t *testing
 	}
 }
 
+func TestAnExclusiveDelegationIsASharedOneAfterAnUnwarnedFence(t *testing.T) {
+	revoke := func(f *file) { f.update(func(tx kv.Tx) { Revoke(tx, f.id, 1, 0) }) }
+	for name, meanwhile := range map[string]func(*file){
+		"nothing": func(*file) {},
+		"a reader": func(f *file) {
+			f.must(f.delegate(2, api.Shared))
+			f.must(f.delegate(2, api.NoDelegation))
+		},
+		"a new map": func(f *file) {
+			f.must(try(f.tree, (*Call).NoteMap, api.DelegateRequest{Change: by(2), Inode: f.id}))
+		},
+		"a lock": func(f *file) {
+			f.must(try(f.tree, (*Call).SetLock, api.SetLockRequest{Change: by(2), Inode: f.id, Lock: schema.Lock{Epoch: 2}}))
+		},
+		"revocations that were overdue at the fence": func(f *file) {
+			revoke(f)
+			revoke(f)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFile(t)
+			stand := func(s schema.Standing) {
+				f.update(func(tx kv.Tx) { schema.Put(tx, schema.StandingKey(f.id.Partition(), 1), &s) })
+			}
+			f.must(f.delegate(1, api.Exclusive))
+			f.must(try(f.tree, (*Call).NoteMap, api.DelegateRequest{Change: by(1), Inode: f.id}))
+			f.setEpoch(1, schema.Fenced)
+			stand(schema.Standing{Fenced: true, Unwarned: true})
+			meanwhile(f)
+			f.expectChanges(2, api.ErrDelegated)
+			f.expect("acquire", f.delegate(2, api.Exclusive), api.ErrDelegated)
+			stand(schema.Standing{Fenced: true})
+			f.expectChanges(2, nil)
+		})
+	}
+}
+
 func TestOnlyASharedDelegationIsRevokedFromALiveEpochAndThenCannotBeUpgraded(t *testing.T) {
 	f := newFile(t)
 	f.setEpoch(1, schema.Live)

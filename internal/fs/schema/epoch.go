@@ -14,7 +14,7 @@ type Standing struct {
 	Fenced bool
 	// SealedThrough refuses the publication of whatever was written under this token or a lesser one.
 	SealedThrough paddock.Token
-	// Unwarned says that the fence came before the lease had run out, so the mount may still have pages under its shared delegations.
+	// Unwarned says that the fence came before the lease had run out, so the mount may still have pages under its delegations.
 	Unwarned bool
 }
 

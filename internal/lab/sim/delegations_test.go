@@ -376,6 +376,33 @@ func TestDelegationsOfFencedEpochsAreSweptUpAndThoseOfLiveOnesStay(t *testing.T)
 	})
 }
 
+func TestDelegationOfAPausedWriterLetsReadersInAtItsFenceAndWritersOnceItHasLapsed(t *testing.T) {
+	for name, between := range map[string]func(*Cluster){
+		"at once": func(*Cluster) {},
+		"after an election": func(c *Cluster) {
+			c.Leader(paddock.Control).CutPower()()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shape := withMounts(2)
+			shape.NoCache = true
+			scenario(t, shape, func(c *Cluster, a, b *Mount) {
+				c.publish(b, "read", "written")
+				read, written := c.hold(a, "read", delegation.Exclusive).Inode(), c.hold(a, "written", delegation.Exclusive).Inode()
+				defer a.Pause()()
+				c.Must(c.Fence(a.Client().Epoch()))
+				lapses := time.Now().Add(a.Client().DelegationLasts(written))
+				c.within(c.Shape.Lease/4, "reading", func() { c.Must(b.kernel.Load().acquire(read, delegation.Shared)) })
+				between(c)
+				c.within(3*c.Shape.Lease, "writing", func() { c.Must(b.kernel.Load().acquire(written, delegation.Exclusive)) })
+				if early := time.Until(lapses); early > 0 {
+					c.Errorf("the file was handed on %v before its holder would stop trusting it", early)
+				}
+			})
+		})
+	}
+}
+
 func TestDelegationOfAHeldMountHoldsUpNobodyAndIsRecalledAfterAChange(t *testing.T) {
 	shape := withMounts(2)
 	shape.Hold = true
