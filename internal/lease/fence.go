@@ -14,7 +14,6 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
-	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // Why an epoch ended.
@@ -120,28 +119,11 @@ func (t *term) end(e paddock.Epoch, reason string) {
 		t.mu.Lock()
 		delete(t.tenants, e)
 		close(tenant.fenced)
-		lease := max(tenant.lease, t.Length)
-		if t.mu.Unlock(); isUnwarned(reason) && wait.For(t.ctx, lease) {
-			insist(t.ctx, func() error { return t.voidDelegations(e) })
+		lease := tenant.lease
+		if t.mu.Unlock(); isUnwarned(reason) {
+			t.outlastDelegations(e, lease, 0)
 		}
 	})
-}
-
-func isUnwarned(reason string) bool { return reason != reasonExpired && reason != reasonLeft }
-
-// voidDelegations is for a lease after a fence that came unwarned, when the mount's delegations have lapsed.
-// If the term ends first, each is revoked a lease after its recall, or swept.
-func (t *term) voidDelegations(e paddock.Epoch) error {
-	var group errgroup.Group
-	for p := range paddock.Partition(t.DB.Partitions()) {
-		group.Go(func() error {
-			return t.DB.Update(t.ctx, p, func(tx kv.Tx) error {
-				schema.Put(tx, schema.StandingKey(p, e), &schema.Standing{Fenced: true})
-				return nil
-			})
-		})
-	}
-	return group.Wait()
 }
 
 // fence takes the steps of a fence, and reports false if the term ended first.
@@ -215,7 +197,7 @@ func (t *term) record(e paddock.Epoch) error {
 		if record == nil || record.State == schema.Fenced {
 			return nil
 		}
-		record.State = schema.Fenced
+		record.State, record.SilentQuarters = schema.Fenced, 0
 		schema.Put(tx, schema.EpochKey(e), record)
 		if paddock.Epoch(schema.Checker.Read(tx, paddock.Control)) == e {
 			tx.Delete(schema.Checker.Key(paddock.Control))

@@ -114,7 +114,11 @@ func (t *term) catchUp(ctx context.Context) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for e, record := range found {
-		if e <= t.newest || record.State == schema.Fenced {
+		if e <= t.newest {
+			continue
+		}
+		if record.State == schema.Fenced {
+			t.resumeUnwarned(e, record)
 			continue
 		}
 		t.tenants[e] = &tenant{name: record.Name, holder: record.Holder, nonce: record.Nonce, lease: time.Duration(record.LeaseNanoseconds), fenced: make(chan struct{}),

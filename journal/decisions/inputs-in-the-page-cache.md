@@ -58,11 +58,14 @@ On Linux 6.18 and later the mount has the kernel forget files that nobody has us
 
 **An administrator's fence ended a delegation at once,** before a paused or cut-off holder had dropped its pages. That was known of maps, but with inputs far more pages are there for a new map or a `sendfile` to find.
 Such a fence now marks the epoch's standing, and its shared delegations stand until the mark is removed, a lease later. That needs no clock but the leader's own.
-At first we only revoked each a lease after its recall, so a mount that had been restarted held up writers for minutes (`restarted-reader-holds-no-input`). That is now left for a change of leader. The case is `fenced-reader-shows-no-old-input`.
+At first we only revoked each a lease after its recall, so a mount that had been restarted held up writers for minutes (`restarted-reader-holds-no-input`). The case is `fenced-reader-shows-no-old-input`.
 
 Exclusive delegations at first still ended at once (`fenced-writer-maps-no-old-bytes`). **Such a fence now makes them shared ones.** The epoch can publish nothing, so readers need not wait, and only a change could make its pages old.
 To leave it exclusive for the lease would have held up readers too, and was not enough: a lock or a new map clears a fenced writer, and so does a recall that was overdue before the fence. All of those go through `clearWriter`, which now leaves a reader's row.
 The row has a grant of its own, so a recall's time starts again. The cost falls on a mount that is killed and started again at once: a rerun that overwrites a file which the old mount had open with `O_RDWR` waits for the rest of a lease, as it would if the node had stayed dead.
+
+A change of leader at first left those delegations to be revoked after their recalls, which for an exclusive one took two leases. The simulation's mix `fences` found a wait of three in seed 130, against a promise of one and a half.
+So the quarters of that lease are stored, as those of a silence are, and the next leader counts on. That replaced the sweep's own clock. A mount that has heard of its fence could give its delegations up sooner, but that was not built.
 
 `changed-inputs-give-one-state` found a false `EIO` in one local truncation of three. A recall that found no pages gave the delegation back at once, past a read that had been let in and had yet to load any. It now waits for that.
 

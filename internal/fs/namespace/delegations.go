@@ -12,7 +12,7 @@ import (
 
 // A file's exclusive delegation is the Writer in its record, and each shared one is a row of Readers.
 // A delegation is void once this partition refuses its epoch, which can then publish nothing here.
-// But after a fence that came unwarned, its kernel may still have pages. So either kind stands as a shared one for a lease more (lease/fence.go).
+// But after a fence that came unwarned, its kernel may still have pages. So either kind stands as a shared one for a lease more (lease/unwarned.go).
 // While there is a Writer, all Readers are void.
 
 // demotedGrant is the GrantOf a shared delegation that was exclusive until its fence.

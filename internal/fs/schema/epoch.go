@@ -72,7 +72,7 @@ type Epoch struct {
 	// Reason says why it ended, and Ended when.
 	Reason string
 	Ended  int64
-	// SilentQuarters of a lease have passed since it last renewed, as far as a leader has noted.
+	// SilentQuarters of a lease have passed since it last renewed, as far as a leader has noted. After a fence that came unwarned, they count from that.
 	SilentQuarters uint8
 	// LeaseNanoseconds is the length that it was told at its join, or zero in a record from format 1.
 	LeaseNanoseconds int64

@@ -380,6 +380,7 @@ func TestDelegationOfAPausedWriterLetsReadersInAtItsFenceAndWritersOnceItHasLaps
 	for name, between := range map[string]func(*Cluster){
 		"at once": func(*Cluster) {},
 		"after an election": func(c *Cluster) {
+			time.Sleep(c.Shape.Lease * 7 / 10)
 			c.Leader(paddock.Control).CutPower()()
 		},
 	} {
@@ -391,10 +392,10 @@ func TestDelegationOfAPausedWriterLetsReadersInAtItsFenceAndWritersOnceItHasLaps
 				read, written := c.hold(a, "read", delegation.Exclusive).Inode(), c.hold(a, "written", delegation.Exclusive).Inode()
 				defer a.Pause()()
 				c.Must(c.Fence(a.Client().Epoch()))
-				lapses := time.Now().Add(a.Client().DelegationLasts(written))
+				fenced, lapses := time.Now(), time.Now().Add(a.Client().DelegationLasts(written))
 				c.within(c.Shape.Lease/4, "reading", func() { c.Must(b.kernel.Load().acquire(read, delegation.Shared)) })
 				between(c)
-				c.within(3*c.Shape.Lease, "writing", func() { c.Must(b.kernel.Load().acquire(written, delegation.Exclusive)) })
+				c.within(usableWithin-time.Since(fenced), "writing", func() { c.Must(b.kernel.Load().acquire(written, delegation.Exclusive)) })
 				if early := time.Until(lapses); early > 0 {
 					c.Errorf("the file was handed on %v before its holder would stop trusting it", early)
 				}

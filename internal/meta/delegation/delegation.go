@@ -50,9 +50,8 @@ func (a *Arbiter) Lead(ctx context.Context, p paddock.Partition) {
 	var sweeping sync.WaitGroup
 	defer sweeping.Wait()
 	sweeping.Go(func() {
-		unwarned := map[paddock.Epoch]time.Time{}
 		for wait.For(ctx, sweepPause) {
-			_ = sweep(ctx, a.db, p, a.lease, unwarned) // the next tries again
+			_ = sweep(ctx, a.db, p) // the next tries again
 		}
 	})
 	for wait.For(ctx, claimHold) {

@@ -1,9 +1,7 @@
 package delegation
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -19,22 +17,14 @@ const (
 )
 
 // sweep removes the shared delegations of fenced epochs, and their running programs. They are in nobody's way, but an input that is never written would keep them for good.
-//
-// Those of an epoch whose fence came unwarned are left until a later sweep, a lease or more after the first has met one. Met has when that was.
-func sweep(ctx context.Context, db kv.DB, p paddock.Partition, lease time.Duration, met map[paddock.Epoch]time.Time) error {
-	earlier := maps.Clone(met)
-	clear(met)
-	hasLapsed := func(epoch paddock.Epoch) bool {
-		met[epoch] = cmp.Or(earlier[epoch], met[epoch], time.Now())
-		return time.Since(met[epoch]) > lease
-	}
-	if err := sweepRange(ctx, db, p, schema.Readers.In(p), hasLapsed); err != nil {
+func sweep(ctx context.Context, db kv.DB, p paddock.Partition) error {
+	if err := sweepRange(ctx, db, p, schema.Readers.In(p)); err != nil {
 		return err
 	}
-	return sweepRange(ctx, db, p, schema.Runners.In(p), func(paddock.Epoch) bool { return true })
+	return sweepRange(ctx, db, p, schema.Runners.In(p))
 }
 
-func sweepRange(ctx context.Context, db kv.DB, p paddock.Partition, rest kv.Range, hasLapsed func(paddock.Epoch) bool) error {
+func sweepRange(ctx context.Context, db kv.DB, p paddock.Partition, rest kv.Range) error {
 	for {
 		var page []kv.Key
 		err := db.View(ctx, p, func(tx kv.Tx) error {
@@ -46,7 +36,7 @@ func sweepRange(ctx context.Context, db kv.DB, p paddock.Partition, rest kv.Rang
 		}
 		err = db.Update(ctx, p, func(tx kv.Tx) error {
 			for _, k := range slices.Backward(page) {
-				if isVoid(tx, k, hasLapsed) {
+				if isVoid(tx, k) {
 					tx.Delete(k)
 				}
 			}
@@ -59,11 +49,11 @@ func sweepRange(ctx context.Context, db kv.DB, p paddock.Partition, rest kv.Rang
 	}
 }
 
-func isVoid(tx kv.Tx, row kv.Key, hasLapsed func(paddock.Epoch) bool) bool {
+func isVoid(tx kv.Tx, row kv.Key) bool {
 	file, epoch := schema.Number[paddock.Inode](row, 0), schema.Number[paddock.Epoch](row, 1)
 	if epoch == 0 {
 		return len(tx.Scan(schema.TableOf(row).Of(file).After(row), 1)) == 0
 	}
 	standing := namespace.StandingOf(tx, row.Partition(), epoch)
-	return standing.Fenced && (!standing.Unwarned || hasLapsed(epoch))
+	return standing.Fenced && !standing.Unwarned
 }
