@@ -113,6 +113,9 @@ func (c *Client) KnowsTimes(dir paddock.Inode) bool {
 
 // NoteCheck is for a check of a directory's permissions that a loan to the kernel would have spared. That needs its times, which are granted only if it lies still.
 func (c *Client) NoteCheck(dir paddock.Inode) {
+	if c.cache.Churns(schema.ChangeTimeKey(dir)) {
+		return
+	}
 	if c.habits.checked(dir) {
 		c.wantTimes(dir)
 	}

@@ -2,6 +2,7 @@ package cache_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -249,4 +250,65 @@ func TestClosedCacheDelaysNothingAndLeavesNoMarks(t *testing.T) {
 			f.Errorf("left %q, %v", marks, err)
 		}
 	})
+}
+
+// Mounts ask for a shared parent's counters in every pause between two changes there.
+func TestOnlyADirectoryWhoseSubdirectoriesKeepChangingIsNoLongerGranted(t *testing.T) {
+	const changes = 20
+	changeTime, subdirectories := schema.ChangeTimeKey(paddock.Root), schema.SubdirectoriesKey(paddock.Root)
+	for name, test := range map[string]struct {
+		changed         []kv.Key
+		mounts, recalls int
+	}{
+		"mkdir":            {[]kv.Key{changeTime, subdirectories}, 100, 3 * 100},
+		"mkdir, one mount": {[]kv.Key{changeTime, subdirectories}, 1, changes},
+		"create":           {[]kv.Key{changeTime}, 3, 3 * changes},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onFarm(t, func(f *farm) {
+				var mounts []*cache.Cache
+				for i := range test.mounts {
+					mounts = append(mounts, f.mount(fmt.Sprint("mount", i)))
+				}
+				ask := func() (holders int) {
+					for _, c := range mounts {
+						cached(c) // which keeps its watch
+						c.Want(changeTime, true)
+						c.Want(subdirectories, true)
+					}
+					time.Sleep(time.Second)
+					for _, c := range mounts {
+						if c.Read(func(tx *cache.Tx) { tx.Get(changeTime) }) {
+							holders++
+						}
+					}
+					return holders
+				}
+				recalls := 0
+				for range changes {
+					recalls += ask()
+					err := f.store.Update(f.Context(), 0, func(tx kv.Tx) error {
+						for _, k := range test.changed {
+							tx.Add(k, 1)
+						}
+						return nil
+					})
+					if err != nil {
+						f.Fatal(err)
+					}
+				}
+				churns := mounts[0].Churns(changeTime)
+				if recalls != test.recalls || churns != (recalls < changes*test.mounts) {
+					f.Errorf("%d recalls, want %d; churns: %v", recalls, test.recalls, churns)
+				}
+				for range 3 {
+					time.Sleep(grant.ChurnTime)
+					ask()
+				}
+				if holders := ask(); holders != test.mounts {
+					f.Errorf("once it lies still, only %d mounts are granted it", holders)
+				}
+			})
+		})
+	}
 }

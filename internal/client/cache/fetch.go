@@ -31,10 +31,18 @@ type fetch struct {
 func (c *Cache) Want(k kv.Key, evenIfNew bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if w := c.watchOn(k.Partition()); w != nil && w.items[k] == nil && len(w.wanted) < maxWanted {
+	if w := c.watchOn(k.Partition()); w != nil && w.items[k] == nil && w.churning[k].IsZero() && len(w.wanted) < maxWanted {
 		w.wanted[k] = grant.Wanted{Key: string(k), EvenIfNew: evenIfNew}
 		w.wake.Ring()
 	}
+}
+
+// Churns reports whether a server has lately refused the key because it keeps changing. Want then does nothing.
+func (c *Cache) Churns(k kv.Key) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w := c.watches[k.Partition()]
+	return w != nil && !w.churning[k].IsZero()
 }
 
 // watchOn starts a watch if there is none. It returns nil if the cache is closed, and needs the lock.
@@ -63,8 +71,11 @@ func (w *watch) fetchWanted() {
 			for _, granted := range reply.Granted {
 				w.keep(f, granted)
 			}
+			for _, k := range reply.Churning {
+				w.churning[kv.Key(k)] = time.Now()
+			}
 		})
-		if err != nil || len(reply.Granted) == 0 {
+		if err != nil || len(reply.Granted)+len(reply.Churning) == 0 {
 			wait.For(w.ctx, refusalPause)
 		}
 	}

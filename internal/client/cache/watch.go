@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"maps"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -38,6 +39,8 @@ type watch struct {
 
 	shelves map[kv.Key]*shelf
 	wanted  map[kv.Key]grant.Wanted
+	// churning says when the server last said so of each key.
+	churning map[kv.Key]time.Time
 	// held has the holding of each inode that is in one.
 	holdings []*holding
 	held     map[paddock.Inode]*holding
@@ -54,7 +57,7 @@ func newWatch(c *Cache, p paddock.Partition) *watch {
 	ctx, cancel := context.WithCancel(c.ctx)
 	return &watch{cache: c, ctx: ctx, cancel: cancel, partition: p, id: grant.WatchID(binary.LittleEndian.Uint64(id[:])), wake: wait.NewBell(),
 		items: map[kv.Key]*item{}, used: time.Now(), shelves: map[kv.Key]*shelf{}, held: map[paddock.Inode]*holding{},
-		wanted: map[kv.Key]grant.Wanted{}, begun: make(chan struct{}), fetches: map[paddock.Inode]*fetch{}}
+		wanted: map[kv.Key]grant.Wanted{}, churning: map[kv.Key]time.Time{}, begun: make(chan struct{}), fetches: map[paddock.Inode]*fetch{}}
 }
 
 // open reports whether the window is. It asks the wall clock too, because the
@@ -108,6 +111,7 @@ func (w *watch) heed(reply *grant.PollReply, sent time.Time, first bool) (droppe
 	defer c.mu.Unlock()
 	dropped = map[kv.Key]*item{}
 	now := time.Now()
+	maps.DeleteFunc(w.churning, func(_ kv.Key, said time.Time) bool { return now.Sub(said) > grant.ChurnTime })
 	for _, k := range reply.Recalled {
 		if it := w.items[kv.Key(k)]; it != nil && now.Sub(it.granted) > steadyAfter {
 			c.noteSteady(kv.Key(k))

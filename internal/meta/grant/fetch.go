@@ -20,7 +20,12 @@ func (l *ledger) fetch(ctx context.Context, r *FetchRequest) (*FetchReply, error
 	if len(r.Keys) > MaxFetch {
 		return nil, fmt.Errorf("%d keys in one fetch: %w", len(r.Keys), syscall.EINVAL)
 	}
-	return l.read(l.lend(ctx, r), nil)
+	lent, churning := l.lend(ctx, r)
+	reply, err := l.read(lent, nil)
+	if err == nil {
+		reply.Churning = churning
+	}
+	return reply, err
 }
 
 // A lending is the keys of one fetch. Those that have yet to be marked have their loans.
@@ -62,21 +67,24 @@ func (l *ledger) read(lent lending, isComplete func(kv.Tx) bool) (*FetchReply, e
 }
 
 // lend makes the watch a holder of those keys that are fit to be cached.
-func (l *ledger) lend(ctx context.Context, r *FetchRequest) lending {
+func (l *ledger) lend(ctx context.Context, r *FetchRequest) (lent lending, churning []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w := l.find(ctx, r.Watch)
 	if w == nil {
-		return nil
+		return nil, nil
 	}
 	l.changed.age(time.Now(), settleTime)
-	lent := lending{}
+	lent = lending{}
 	for _, wanted := range r.Keys {
-		if k := kv.Key(wanted.Key); l.lendable(k) && (wanted.EvenIfNew || !l.changed.has(k)) {
+		switch k := kv.Key(wanted.Key); {
+		case l.isOwn(k) && l.churns(k):
+			churning = append(churning, wanted.Key)
+		case l.lendable(k) && (wanted.EvenIfNew || !l.changed.has(k)):
 			l.hold(w, k, lent)
 		}
 	}
-	return lent
+	return lent, churning
 }
 
 func (l *ledger) hold(w *watch, k kv.Key, lent lending) *loan {
@@ -99,8 +107,13 @@ func (l *ledger) loanOf(k kv.Key) *loan {
 	return l.loans[k]
 }
 
+// isOwn reports whether k, which a mount may have made up, is a cacheable key of this partition.
+func (l *ledger) isOwn(k kv.Key) bool {
+	return len(k) >= 3 && len(k) <= maxKeyBytes && k.Partition() == l.partition && Cacheable(k)
+}
+
 func (l *ledger) lendable(k kv.Key) bool {
-	if len(k) < 3 || len(k) > maxKeyBytes || k.Partition() != l.partition || !Cacheable(k) || l.changing[k] > 0 || l.holdings >= maxHoldings {
+	if !l.isOwn(k) || l.changing[k] > 0 || l.holdings >= maxHoldings {
 		return false
 	}
 	if loan := l.loans[k]; loan != nil {

@@ -43,6 +43,7 @@ type ledger struct {
 	left     event          // the gate
 	changed  recentKeys
 	restless recentKeys // see distrust
+	churn    recentKeys // see churn.go
 	dirs     holdings
 	// heirlooms counts the watches that were inherited and still stand.
 	heirlooms int
@@ -179,23 +180,21 @@ func (l *ledger) makeRoom() {
 	}
 }
 
-// recentKeys remembers keys for between one and two periods.
+// recentKeys counts keys for between one and two periods.
 type recentKeys struct {
-	young, old map[kv.Key]struct{}
+	young, old map[kv.Key]int32
 	since      time.Time
 }
 
 func (r *recentKeys) age(now time.Time, period time.Duration) {
 	if age := now.Sub(r.since); age > period {
-		r.young, r.old, r.since = make(map[kv.Key]struct{}, len(r.young)), r.young, now
+		r.young, r.old, r.since = make(map[kv.Key]int32, len(r.young)), r.young, now
 		if age > 2*period {
 			r.old = nil
 		}
 	}
 }
 
-func (r *recentKeys) has(k kv.Key) bool {
-	_, young := r.young[k]
-	_, old := r.old[k]
-	return young || old
-}
+func (r *recentKeys) count(k kv.Key) int32 { return r.young[k] + r.old[k] }
+
+func (r *recentKeys) has(k kv.Key) bool { return r.count(k) > 0 }

@@ -101,6 +101,8 @@ type FetchReply struct {
 	Granted []Granted
 	// Complete says that the directory has no other entries, for as long as its CompleteKey is granted.
 	Complete bool
+	// Churning has the keys that were refused, and need not be asked for again within ChurnTime.
+	Churning []string
 }
 
 // A Granted is a key and its value, which is empty if the key is absent.

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *FetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Granted)))
 	for za0001 := range z.Granted {
 		// array header, size 2
@@ -24,6 +24,10 @@ func (z *FetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Granted[za0001].Value)
 	}
 	o = msgp.AppendBool(o, z.Complete)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Churning)))
+	for za0002 := range z.Churning {
+		o = msgp.AppendString(o, z.Churning[za0002])
+	}
 	return
 }
 
@@ -111,6 +115,31 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Churning")
+			return
+		}
+		if zb0005 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Churning) >= int(zb0005) {
+			z.Churning = (z.Churning)[:zb0005]
+		} else {
+			z.Churning = make([]string, zb0005)
+		}
+		for za0002 := range z.Churning {
+			z.Churning[za0002], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Churning", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -129,7 +158,10 @@ func (z *FetchReply) Msgsize() (s int) {
 	for za0001 := range z.Granted {
 		s += 1 + msgp.StringPrefixSize + len(z.Granted[za0001].Key) + msgp.BytesPrefixSize + len(z.Granted[za0001].Value)
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Churning {
+		s += msgp.StringPrefixSize + len(z.Churning[za0002])
+	}
 	return
 }
 

@@ -42,7 +42,8 @@ func (l *ledger) recall(keys []kv.Key) (owed map[*watch]uint64) {
 	l.changed.age(time.Now(), settleTime)
 	for _, k := range keys {
 		l.changing[k]++
-		l.changed.young[k] = struct{}{}
+		l.changed.young[k]++
+		l.noteChurn(k)
 		loan := l.loans[k]
 		if loan == nil {
 			continue

@@ -77,7 +77,7 @@ func (l *ledger) isStill(dir paddock.Inode) bool {
 	l.changed.age(now, settleTime)
 	l.restless.age(now, restlessTime)
 	k := schema.ChangeTimeKey(dir)
-	return now.Sub(l.began) > settleTime && !l.changed.has(k) && !l.restless.has(k)
+	return now.Sub(l.began) > settleTime && !l.changed.has(k) && !l.restless.has(k) && !l.churns(k)
 }
 
 // A survey is the keys that a request is for.
@@ -180,7 +180,7 @@ func (l *ledger) recallShelved(s *shelf, k kv.Key, owed map[*watch]uint64) {
 // distrust keeps the directory with this ChangeTime key off the shelves.
 func (l *ledger) distrust(k kv.Key) {
 	l.restless.age(time.Now(), restlessTime)
-	l.restless.young[k] = struct{}{}
+	l.restless.young[k]++
 }
 
 // unshelve is for a key that no holder of its shelf has any more.
