@@ -3,6 +3,7 @@ package cache_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -310,5 +311,40 @@ func TestOnlyADirectoryWhoseSubdirectoriesKeepChangingIsNoLongerGranted(t *testi
 				}
 			})
 		})
+	}
+}
+
+func TestNewLeaderRecallsAKeyFromItsHoldersAndWhileTheyAreFewFromNobodyElse(t *testing.T) {
+	for holders := 1; holders <= 6; holders++ {
+		for cut := -1; cut < holders; cut++ {
+			onFarm(t, func(f *farm) {
+				f.mount("bystander")
+				var mounts []*cache.Cache
+				for i := range holders {
+					mounts = append(mounts, f.mount(fmt.Sprint(i)))
+					mounts[i].Want(output, true)
+					time.Sleep(time.Second)
+					if i == 1 {
+						f.elect() // so that a mark is widened by another leader than made it
+					}
+				}
+				holds := func(c *cache.Cache) bool { return c.Read(func(tx *cache.Tx) { tx.Get(output) }) }
+				if slices.ContainsFunc(mounts, func(c *cache.Cache) bool { return !holds(c) }) {
+					f.Fatal("the key was not granted")
+				}
+				if cut < 0 {
+					defer f.net.Isolate("bystander")()
+				} else {
+					defer f.net.Isolate(fmt.Sprint(cut))()
+				}
+				f.elect()
+				if took := f.put(output, "new"); cut < 0 && holders <= 4 {
+					f.wantPrompt(fmt.Sprintf("with %d holders and a dead bystander, the change", holders), took)
+				}
+				if stale := slices.IndexFunc(mounts, holds); stale >= 0 {
+					f.Errorf("holder %d of %d still has the key, with %d cut off", stale, holders, cut)
+				}
+			})
+		}
 	}
 }

@@ -12,8 +12,8 @@
 // The entries of a directory that lies still can be granted together, as a shelf. A new one can be granted to its only writer, as a holding.
 //
 // Who holds what is kept in memory. The store has only marks: which watches there
-// are, and which keys are granted to any of them. A new leader assumes that every
-// marked watch holds every marked key, and lets all other changes through at once.
+// are, and which keys are granted to any of them. A new leader assumes that a marked key is
+// held by the watches that its mark names, or else by all, and lets other changes through at once.
 //
 // Windows are measured on two machines, so this rests on their clocks running at
 // nearly the same rate. Nothing but the freshness of cached reads does.

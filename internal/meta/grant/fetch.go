@@ -6,7 +6,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 )
 
@@ -28,12 +27,18 @@ func (l *ledger) fetch(ctx context.Context, r *FetchRequest) (*FetchReply, error
 	return reply, err
 }
 
-// A lending is the keys of one fetch. Those that have yet to be marked have their loans.
-type lending map[kv.Key]*loan
+// A lending is the keys of one fetch. Those that have yet to be marked for its watch have a marking.
+type lending map[kv.Key]*marking
 
-func (lent lending) add(k kv.Key, loan *loan) {
-	if lent[k] = loan; loan.marked {
-		lent[k] = nil
+type marking struct {
+	loan *loan
+	by   WatchID
+	made mark
+}
+
+func (lent lending) add(k kv.Key, loan *loan, by WatchID) {
+	if lent[k] = nil; !loan.mark.covers(by) {
+		lent[k] = &marking{loan: loan, by: by}
 	}
 }
 
@@ -47,7 +52,7 @@ func (l *ledger) read(lent lending, isComplete func(kv.Tx) bool) (*FetchReply, e
 		reply.Granted = make([]Granted, 0, len(lent))
 		for k, unmarked := range lent {
 			if reply.Granted = append(reply.Granted, Granted{Key: string(k), Value: tx.Get(k)}); unmarked != nil {
-				tx.Put(schema.GrantMarkKey(k), []byte{1})
+				unmarked.made = widenMark(tx, k, unmarked.by)
 			}
 		}
 		reply.Complete = isComplete != nil && isComplete(tx)
@@ -59,8 +64,8 @@ func (l *ledger) read(lent lending, isComplete func(kv.Tx) bool) (*FetchReply, e
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, unmarked := range lent {
-		if unmarked != nil {
-			unmarked.marked = true
+		if unmarked != nil && !unmarked.loan.mark.covers(unmarked.by) {
+			unmarked.loan.mark = unmarked.made
 		}
 	}
 	return reply, nil
@@ -96,7 +101,11 @@ func (l *ledger) hold(w *watch, k kv.Key, lent lending) *loan {
 		l.holdings++
 	}
 	loan.holders[w], w.held[k] = w.recalls(), struct{}{}
-	lent.add(k, loan)
+	if len(loan.holders) > maxNamed {
+		lent.add(k, loan, anybody)
+	} else {
+		lent.add(k, loan, w.id)
+	}
 	return loan
 }
 

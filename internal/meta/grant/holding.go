@@ -86,7 +86,6 @@ func (l *ledger) holdDir(ctx context.Context, r *HoldRequest) (*HoldReply, error
 	var rows []kv.Pair
 	var updates []api.Update
 	fetched, err := l.read(lent, func(tx kv.Tx) bool {
-		tx.Put(schema.GrantMarkKey(HoldingKey(r.Dir)), kv.CounterValue(int64(r.Watch)))
 		rows, updates = tx.Scan(schema.Entries.Of(r.Dir), MaxShelf+1), nil
 		for _, k := range keysOfDir(r.Dir) {
 			updates = append(updates, api.Update{Holding: h.id, Key: string(k), Value: tx.Get(k)})
@@ -141,18 +140,12 @@ func (l *ledger) beginHolding(ctx context.Context, r *HoldRequest) (*holding, le
 }
 
 // inheritHoldings follows inherit. No cacheable key changes meanwhile.
-//
-// Each becomes a loan to its own watch. Otherwise every writer's next change would wait for every mount, dead or alive.
 func (l *ledger) inheritHoldings() error {
-	var holders map[kv.Key]*watch
-	err := l.db.View(l.ctx, l.partition, func(tx kv.Tx) error {
-		holders, l.dirs.inherited = map[kv.Key]*watch{}, map[paddock.Inode][]kv.Key{}
+	return l.db.View(l.ctx, l.partition, func(tx kv.Tx) error {
+		l.dirs.inherited = map[paddock.Inode][]kv.Key{}
 		for k := range l.loans {
 			if !IsHoldingKey(k) {
 				continue
-			}
-			if mark := tx.Get(schema.GrantMarkKey(k)); kv.IsCounter(mark) {
-				holders[k] = l.watches[WatchID(kv.Counter(mark))]
 			}
 			dir := InodeOf(k)
 			l.dirs.inherited[dir] = append(l.dirs.inherited[dir], k)
@@ -164,15 +157,6 @@ func (l *ledger) inheritHoldings() error {
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	for k, w := range holders {
-		if l.loans[k].inherited = false; w != nil {
-			l.hold(w, k, lending{})
-		}
-	}
-	return nil
 }
 
 // IsHoldingKey reports whether k is a HoldingKey.

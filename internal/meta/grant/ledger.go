@@ -2,6 +2,7 @@ package grant
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,7 +63,8 @@ type loan struct {
 	on, heads *shelf
 	// inherited says that any watch that began under an earlier leader may hold the key too.
 	inherited bool
-	marked    bool
+	// mark is the stored one, or an earlier and narrower.
+	mark      mark
 	unmarking bool
 }
 
@@ -85,11 +87,16 @@ func (l *ledger) inherit() error {
 	if err != nil {
 		return err
 	}
-	l.heirlooms = len(l.watches)
-	return l.eachMark(schema.GrantMarks, func(mark kv.Pair) {
-		k := schema.Marked(mark.Key)
-		l.loans[k] = &loan{marked: true, inherited: l.heirlooms > 0}
-		l.returned[k] = struct{}{}
+	l.heirlooms, l.holdings = len(l.watches), 0
+	return l.eachMark(schema.GrantMarks, func(stored kv.Pair) {
+		k, m := schema.Marked(stored.Key), mark(slices.Clone(stored.Value))
+		holders, areNamed := m.named()
+		l.loans[k], l.returned[k] = &loan{mark: m, inherited: !areNamed && l.heirlooms > 0}, struct{}{}
+		for _, id := range holders {
+			if w := l.watches[id]; w != nil {
+				l.hold(w, k, lending{})
+			}
+		}
 	})
 }
 

@@ -59,6 +59,11 @@ func (l *ledger) fetchShelf(ctx context.Context, r *ShelfRequest) (*FetchReply, 
 		}
 	}
 	lent := l.shelve(ctx, r, found)
+	for _, unmarked := range lent {
+		if unmarked != nil {
+			unmarked.by = anybody // so that the next mount, whose path waits for this call, waits for no commit
+		}
+	}
 	if _, claimed := lent[CompleteKey(ShelfKey(r.Dir))]; !claimed || !found.complete {
 		return l.read(lent, nil)
 	}
@@ -157,7 +162,7 @@ func (l *ledger) put(s *shelf, keys []kv.Key, lent lending) {
 		}
 		if loan := l.loanOf(k); loan.on == nil || loan.on == s {
 			loan.on, s.keys[k] = s, struct{}{}
-			lent.add(k, loan)
+			lent.add(k, loan, anybody)
 		}
 	}
 }
