@@ -25,6 +25,7 @@ bool wanted;  /* a change waits */
 /* The mount. */
 bool cached, lapsed, runs, owed;
 byte untaken;
+byte leased; /* the version in the lease that runs */
 bool unknown[WALKERS]; /* that it has taken its reply */
 
 /* The kernel. */
@@ -107,7 +108,15 @@ end:	do
 		:: atomic { lent -> skip }
 		:: atomic { !lent -> Heard(w) }
 #ifndef WITHOUT_HOLDING_STEPS
-endWait:		atomic { !OWED -> Lend() }
+endWait:		if
+			:: atomic { !OWED -> Lend() }
+			/* A server has said, since the walk began, that the name is as the lease has it. */
+#ifndef WITHOUT_VERIFYING
+			:: atomic { OWED && leased == version -> skip }
+#else
+			:: atomic { OWED -> skip }
+#endif
+			fi
 #endif
 		fi;
 		if
@@ -115,7 +124,7 @@ endWait:		atomic { !OWED -> Lend() }
 		:: atomic {
 			!fresh -> Heard(w); answer = version; began = 0;
 			if
-			:: cached && !lapsed && !owed -> runs = true; untaken++; unknown[w] = true; inHand[w] = true
+			:: cached && !lapsed && !owed -> runs = true; leased = version; untaken++; unknown[w] = true; inHand[w] = true
 			:: skip
 			fi
 		}

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,10 +10,12 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/client/cache"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/mount/dentry"
@@ -27,6 +30,8 @@ const (
 	leasePurge = 10 * time.Second
 	// maxExpirers bounds the threads that end leases for one request.
 	maxExpirers = 4
+	// verifyAfter is far longer than they take if the directory's lock is free. maxVerifiers bounds the look-ups that one request then has under way.
+	verifyAfter, maxVerifiers = 10 * time.Millisecond, 16
 	// unreachableFor is how long nothing is leased after the mount has found no way to a directory, and so had to wait a lease out.
 	unreachableFor = time.Minute
 )
@@ -103,28 +108,57 @@ func (fs *filesystem) withdrawMoved(r *request, had dentry.Alias, now dentry.Sig
 	return fs.withdraw(r.ctx, r.thread(), dentry.RecordOf(now.Inode))
 }
 
-// passLeases is for a request for a directory's attributes. If a name in it may be used next, it waits until none is owed.
-// Other callers must not wait, since they may hold the directory's lock.
+// passLeases is for a request for a directory's attributes. If a name in it may be used next, it waits until none is owed,
+// but for missing names that prove true. Other callers must not wait, since they may hold the directory's lock.
 func (fs *filesystem) passLeases(r *request, node uint64) error {
 	owed := fs.leases.OwedIn(node)
 	if len(owed) == 0 || fs.helperOf(r.thread()).isEchoed() || !r.asker().Stack().MayUseName() {
 		return nil
 	}
-	return fs.endLeases(r.ctx, r.thread(), owed)
+	isTrue, stop := fs.verifyMissing(slices.Clone(owed))
+	defer stop()
+	return fs.endLeases(r.ctx, r.thread(), owed, isTrue)
+}
+
+// verifyMissing looks up, in the background, the missing names whose leases have not ended within verifyAfter.
+//
+// To end one takes the directory's lock, and a change on this node holds that for as long as its own recalls take, which is a window if a mount has died.
+// A name that is missing after a path began is a right answer for that path, whenever it uses the name. The lease stays owed for later paths.
+func (fs *filesystem) verifyMissing(owed []*dentry.Lease) (isTrue func(*dentry.Lease) bool, stop func()) {
+	var missing sync.Map
+	ctx, cancel := context.WithCancel(context.Background())
+	timer := time.AfterFunc(verifyAfter, func() {
+		var lookUps errgroup.Group
+		lookUps.SetLimit(maxVerifiers)
+		for _, l := range owed {
+			if due, _ := fs.leases.Due(l); due && l.Inode == 0 && ctx.Err() == nil {
+				lookUps.Go(func() error {
+					if _, err := fs.client.Walk(ctx, client.Caller{}, l.Name.Dir, l.Name.Name); errors.Is(err, syscall.ENOENT) {
+						missing.Store(l, nil)
+					}
+					return nil
+				})
+			}
+		}
+	})
+	return func(l *dentry.Lease) bool { _, found := missing.Load(l); return found }, func() { timer.Stop(); cancel() }
 }
 
 // withdraw is for a name that the kernel is about to move, and whose timeout would go with it. It ends the lease, and grants no other until lift is called.
 func (fs *filesystem) withdraw(ctx context.Context, caller proc.Thread, key schema.Link) (lift func(), err error) {
 	lift = fs.leases.Bar(key)
-	return lift, fs.endLeases(ctx, caller, fs.recallLeases(key))
+	return lift, fs.endLeases(ctx, caller, fs.recallLeases(key), func(*dentry.Lease) bool { return false })
 }
 
-// endLeases returns once none of them is owed. It waits for all at once, and so for one term at most after their replies have been taken.
-func (fs *filesystem) endLeases(ctx context.Context, caller proc.Thread, owed []*dentry.Lease) error {
+// endLeases returns once none of them is owed, unless it is spared. It waits for all at once, and so for one term at most after their replies have been taken.
+func (fs *filesystem) endLeases(ctx context.Context, caller proc.Thread, owed []*dentry.Lease, isSpared func(*dentry.Lease) bool) error {
 	for began := time.Now(); len(owed) > 0; {
 		var expirers []*move
 		untaken := map[*dentry.Lease]bool{}
 		owed = slices.DeleteFunc(owed, func(l *dentry.Lease) bool {
+			if isSpared(l) {
+				return true
+			}
 			due, ended := fs.leases.Due(l)
 			if due && ended == nil {
 				untaken[l] = true

@@ -78,6 +78,7 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 
 func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
+	fs.leases.Heard(r.thread()) // its stack still shows the open that looked the name up
 	r.caller.Umask = in.Umask
 	r.caller.LacksFsetid = in.OpenFlags&fuse.OPEN_KILL_SUIDGID != 0
 	link, first := schema.Link{Dir: r.inode, Name: name}, fs.retries.renew(r.thread())

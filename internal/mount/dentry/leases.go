@@ -28,7 +28,8 @@ const (
 //   - A lease runs from its first reply until a term after the last is known to have been taken, or until it is ended.
 //   - It is backed for as long as a change of the name, or of its inode's record, would be recalled first.
 //   - A lease that runs, and is recalled or no longer backed, is owed.
-//   - While a lease is owed, its directory's attributes are not lent, and no path goes through that directory.
+//   - While a lease is owed, its directory's attributes are not lent, and no path goes through that directory,
+//     unless the lease is of a missing name that has been found missing since the path began.
 //
 // So a recall waits for one notice, and only this node's paths wait for the lease's end. If the mount stops,
 // the directory's attributes expire before its grants do, since an entry is in its directory's partition.
