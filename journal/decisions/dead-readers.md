@@ -54,6 +54,11 @@ It waited for the whole create and not only for the lease's 2 s, because the cre
 A create now counts as having taken it. And a path passes if each such name is found missing after the path began, which `model/leases.pml` checks.
 In `waiting-create-holds-up-no-input`, ten stats that begin 0.3 s into a create's wait had ended after 4.1 s. They now end after 0.55 s.
 
+## How it was tested
+
+The cache's tests count the recalls, and cut off each holder in turn before an election. 56 simulated schedules held. A torture of kills, pauses and cuts judged 30,258 calls, and every promise held.
+One with all kinds of fault, on three busy cores, judged nothing: its block servers had not caught up after two minutes. No change was waiting for a recall, and we did not find the cause.
+
 ## Not built
 
 | Option | Why not |

@@ -272,12 +272,14 @@ func TestOnlyADirectoryWhoseSubdirectoriesKeepChangingIsNoLongerGranted(t *testi
 					mounts = append(mounts, f.mount(fmt.Sprint("mount", i)))
 				}
 				ask := func() (holders int) {
-					for _, c := range mounts {
-						cached(c) // which keeps its watch
-						c.Want(changeTime, true)
-						c.Want(subdirectories, true)
+					for range 2 { // a key is refused at the moment that its old mark is being removed
+						for _, c := range mounts {
+							cached(c) // which keeps its watch
+							c.Want(changeTime, true)
+							c.Want(subdirectories, true)
+						}
+						time.Sleep(time.Second / 2)
 					}
-					time.Sleep(time.Second)
 					for _, c := range mounts {
 						if c.Read(func(tx *cache.Tx) { tx.Get(changeTime) }) {
 							holders++
