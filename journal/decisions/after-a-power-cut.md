@@ -88,4 +88,4 @@ We guess that at one file a second each mount's loans of attributes have always 
 
 **The tail has regressed.** `98c292b`, on a busier host, had closes of 72 to 80 ms, so it came between that and `3b7a74cb`. The slow closes wait for their publication, and the servers' metrics say where:
 `TakeArena` took 1.2 to 4.1 s on average over some 600 calls, while `block.Open` and the fair queue took almost nothing. Dumps of the goroutines show the calls queued behind `lendLoop`, whose one transaction was often waiting to run again after a conflict (`leader.lose`). We have not found what it conflicts with.
-Every mount takes a new arena each minute, so this must be mended before a farm is run.
+Every mount takes a new arena each minute, so this must be mended before a farm is run. [A later entry](many-mounts.md) has the cause and the cure.
