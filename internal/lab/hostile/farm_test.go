@@ -91,13 +91,25 @@ type mount struct {
 	arena    *api.TakeArenaReply
 	file     paddock.Inode
 	piece    api.Write
+	// snapshots are those that its forger names.
+	snapshots []schema.SnapshotNumber
+}
+
+func (f *farm) connect(as wire.Peer) *mount {
+	m := &mount{farm: f, pool: wire.NewPool(f.net.NodeAs(as))}
+	f.Cleanup(m.pool.Close)
+	m.router = route.New(m.pool, []string{"meta"})
+	return m
+}
+
+func (f *farm) join(as wire.Peer) *mount {
+	m := f.connect(as)
+	m.epoch = must(m, api.Join, api.JoinRequest{Name: as.Name}).Epoch
+	return m
 }
 
 func (f *farm) mount(name string) *mount {
-	m := &mount{farm: f, pool: wire.NewPool(f.net.Node(name, paddock.RoleMount))}
-	f.Cleanup(m.pool.Close)
-	m.router = route.New(m.pool, []string{"meta"})
-	m.epoch = must(m, api.Join, api.JoinRequest{Name: name}).Epoch
+	m := f.join(wire.Peer{Name: name, Role: paddock.RoleMount})
 	m.arena = must(m, api.TakeArena, api.TakeArenaRequest{Epoch: m.epoch})
 	m.file = must(m, api.Make, api.MakeRequest{Change: m.change(), Dir: paddock.Root, Name: rand.Text(), Mode: syscall.S_IFREG | 0o644}).Attr.Inode
 	m.piece = m.publish(0)

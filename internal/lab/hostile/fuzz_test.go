@@ -167,6 +167,11 @@ func (f *forger) fillTruly(field any) bool {
 		*field = m.arena.Arena
 	case *paddock.Inode:
 		*field = pick(f, paddock.Root, paddock.Root, m.file, m.file, m.file+pick[paddock.Inode](f, 1, 2, 3), paddock.MakeInode(1, pick[uint64](f, 1, 2, 3)))
+	case *schema.SnapshotNumber:
+		if len(m.snapshots) == 0 {
+			return false
+		}
+		*field = pick(f, m.snapshots...)
 	case *schema.Piece:
 		*field = m.piece.Piece
 		field.Offset += f.random.Uint64N(64) << 12
