@@ -76,29 +76,23 @@ func TestSnapshotsGiveAMountNoRightThatItLacksInTheLiveTree(t *testing.T) {
 	})
 }
 
-// FuzzAMountCannotSpoilSnapshots sends outrageous requests about snapshots that exist. Afterwards those must show what they did.
-func FuzzAMountCannotSpoilSnapshots(f *testing.F) {
-	for seed := range uint64(10) {
-		f.Add(seed)
-	}
-	f.Fuzz(func(t *testing.T, seed uint64) {
-		onFarm(t, func(f *farm) {
-			vandal := f.mount("vandal")
-			older, newer := vandal.takeSnapshots()
-			vandal.snapshots = []schema.SnapshotNumber{older, newer}
-			forger := &forger{rand.New(rand.NewPCG(seed, 0)), vandal}
-			aboutSnapshots := slices.DeleteFunc(f.methods, func(m method) bool { return m.ID < api.PastLookup.ID || m.ID > api.Changes.ID })
-			for range 300 {
-				method := pick(forger, aboutSnapshots...)
-				vandal.send(method, forger.forge(method.Request))
+func TestOutrageousRequestsSpoilNoSnapshot(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		vandal := f.mount("vandal")
+		older, newer := vandal.takeSnapshots()
+		vandal.snapshots = []schema.SnapshotNumber{older, newer}
+		forger := &forger{rand.New(rand.NewPCG(1, 0)), vandal}
+		aboutSnapshots := slices.DeleteFunc(f.methods, func(m method) bool { return m.ID < api.PastLookup.ID || m.ID > api.Changes.ID })
+		for range 3000 {
+			method := pick(forger, aboutSnapshots...)
+			vandal.send(method, forger.forge(method.Request))
+		}
+		for i, number := range vandal.snapshots {
+			want := uint64(i+1) * uint64(vandal.piece.Piece.Length)
+			if size := must(vandal, api.PastGetAttr, api.PastRequest{Snapshot: number, Inode: vandal.file}).Size; size != want {
+				f.Errorf("snapshot %d has %d bytes of the file, and had %d", number, size, want)
 			}
-			for i, number := range vandal.snapshots {
-				want := uint64(i+1) * uint64(vandal.piece.Piece.Length)
-				if size := must(vandal, api.PastGetAttr, api.PastRequest{Snapshot: number, Inode: vandal.file}).Size; size != want {
-					f.Errorf("snapshot %d has %d bytes of the file, and had %d", number, size, want)
-				}
-			}
-			f.mount("newcomer")
-		})
+		}
+		f.mount("newcomer")
 	})
 }
