@@ -189,3 +189,17 @@ func TestADeletedSnapshotIsStaleAndAListedOneCannotBeChanged(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeThatASnapshotOvertakesIsNotInIt(t *testing.T) {
+	f, k := newFixture(t), schema.EntryKey(dir, "frame")
+	f.update(func(tx kv.Tx) { tx.Put(k, []byte("old")) })
+	var n Number
+	f.update(func(tx kv.Tx) {
+		if tx.Put(k, []byte("new")); n == 0 {
+			n = f.take()
+		}
+	})
+	if got := f.imageAt(n, 1); got[k] != "old" {
+		t.Errorf("the snapshot shows %q", got)
+	}
+}
