@@ -479,8 +479,27 @@ The checks failed at `de8b12e8`, beside eight other builds, because seed 62 of `
 
 ## A slow refill
 
-`thinned-archive-heals` failed once after `f308324e`, on cores that it shared with a soak: block1 held all its 54 MiB, and was still catching up after 60 s. That commit retires crowded arenas, so it may be the cause.
-Later runs, with and without it, were stopped before their verdicts.
+`thinned-archive-heals` failed once after `f308324e`, on cores that it shared with a soak: block1 held all its 54 MiB, and was still catching up after 60 s. That commit retires crowded arenas, so we suspected it. That was a wrong guess: the case had [failed in the same way](#failures-of-format-6-that-are-not-explained) before it, and a proof reads an arena's rows whether or not it is retired.
+
+**The cause is the proof's processor time.** We ran the case at `b2a424cb` without its limit of 60 s, on cores that ten other cases shared and that lost about 40% of their ticks to the host. Its deletes ran out of time there, so 2,997,248 files were left, and not 2,430,000.
+
+| | |
+|---|---|
+| Outcome | block1 caught up after 378 s, and then served the file alone. |
+| `Verify` calls to block1 | About 11,720, at 256 pieces each. So each piece was proved once, and nothing was begun again. |
+| Processor time | 151 s on the metadata server, or 50 µs a piece, and 14 s on each block server. It rose evenly throughout. |
+| Profile of the metadata server | 60% was in `holdingUnder`, which reads a piece's row and scans its file's extents, each with a seek of its own. |
+
+At that price the case's limit needs two whole cores. So it fails on a machine that cannot give those, and nothing is stuck. The case is unchanged, and we have no verdict from it on a quiet machine at this commit.
+To read a batch's extents with one iterator should save most of the seeks. That has not been tried.
+
+## A hundred guards
+
+`burst-of-readers-loses-no-server` has 100 mounts on one machine, each reading a cold input from slow disks. At `b2a424cb`, on four crowded cores, the mounts fell silent for long enough that their guards began to drop pages.
+Read-ahead had locked up to 8 MiB of each file, and a guard [takes a thread for each locked page](decisions/guard.md). The guards had up to 2,186 threads each, the machine's 32,768 process IDs ran out, and guards and other cases' servers crashed. We ended the case.
+Some mounts had failed loads of their unchanged files with "a read that began before the file changed is still under way". A load gives that after waiting 4 s for another's look at the readers, which goes through every thread of the machine. We infer that this look was the slow part, and did not measure it.
+
+With five mounts, and disks slower in proportion, every read succeeded. So slow disks alone did not cause it. Both are listed among the known issues, and neither has a case, since one would harm whatever ran beside it.
 
 ## Two transcripts that depended on the order of goroutines
 

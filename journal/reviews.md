@@ -291,3 +291,30 @@ A reviewer who did not write [`bc1f880`](decisions/amnesia.md#the-last-second) t
 - The changed test of a copy that the leader catches is as strict: without the heartbeat's check it fails 10 times of 10.
 
 `581f963` was checked too. Pebble's `errorfs` does hand back a reused file unwatched. The replacement renames and opens as the disk beneath does, and takes no fault away.
+
+## The calls about snapshots, and the bound on their simulation
+
+A reader who wrote neither checked `9d7c5bb8` and `9a855c93`. The judgements are model-labelled.
+
+**A mount's credential should be allowed all ten calls.**
+
+| Call | Why it is safe |
+|---|---|
+| `PastLookup`, `PastGetAttr`, `PastOpen`, `PastExtents`, `PastList`, `PastGetXattr`, `PastListXattrs` | Each runs the live tree's rule in a view that cannot write, with root squashed as the credential says. A number that is not listed gives `ESTALE`. Those that check no permission check none in the live tree either. |
+| `NameSnapshots` | It gives what a listing of `.snapshots` shows. |
+| `Changes` | It is for root alone, and reads a bounded page. A read-only credential may ask, and learns nothing that two walks would not show. |
+| `Exclude` | It is the only change. It needs root, a writable credential and a live epoch of the caller's own, and leaves earlier snapshots alone. |
+
+Two things follow that [the manual](../docs/security.md) did not say, and now does. Any credential can read deleted files for as long as a snapshot has them. And root on any node can leave a directory out of all later snapshots, which cannot be undone.
+No test had a hostile mount try those refusals. The fuzzer sent the calls, but its farm had no snapshot, so none got past that first check. `hostile/snapshots_test.go` now does both, and found nothing.
+
+**The bound kept every judgement, but the test samples less, so it is not as strict.** A third of the seeds have snapshots, where half had. A quarter of the snapshots are read twice, where a third were.
+We made changes read the head without comparing it, and ran the first 24 seeds that have snapshots, on each side of that commit, once each.
+
+| | Takes | Snapshots judged | Seeds that caught it | Among all seeds up to the last |
+|---|---|---|---|---|
+| Before the bound | 229 | 93 | 3 of 24 | 3 of 50 |
+| With it | 171 | 76 | 0 of 24 | 0 of 105 |
+
+The author's one trial had gone the other way, so the counts are too small to rank the bursts against the steady load. They do show that neither meets this race reliably, and no test of `fs/history` caught it.
+`TestAChangeThatASnapshotOvertakesIsNotInIt` now does, every time. The bound stays.

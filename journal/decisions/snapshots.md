@@ -56,7 +56,7 @@ Each of these was patched out by hand, and the seeded schedules were run, with s
 | Passing a piece to a holder | By the first seed with snapshots: fsck finds lost history |
 | Repointing history when a piece moves | By the first: fsck finds a holder that nothing uses |
 | The refusal to split | Within five seeds: a read fails |
-| Comparing the head | After 8 seeds had passed, a snapshot changed. With a steady timeline, and not bursts at each take, 46 had passed. |
+| Comparing the head | After 8 seeds had passed, a snapshot changed. With a steady timeline, and not bursts at each take, 46 had passed. [A longer trial](../reviews.md#the-calls-about-snapshots-and-the-bound-on-their-simulation) did not bear that out. |
 
 ## What it costs
 
