@@ -80,3 +80,10 @@ A slow mount's files do cost more. Of eight mounts, each made these for one file
 
 So the earlier guess holds: what the kernel is lent lapses in 2 s, and a mount that makes a file a second walks every path afresh. A farm's mount makes 50.
 An idle mount makes 2.6 calls a second. Just after use it makes about 9 more with three servers, since it polls each for recalls of keys and of delegations. The survey of mount tables was 6% of a mount's processor time on separate machines, and was left alone.
+
+## Failures on a starved machine
+
+The host withheld about 40% of the processors' time in these runs.
+
+- The torture with seed 778393660 broke its rule that all heals in two minutes, on four cores, both before these changes and after. Block servers' disks kept counting as stalled. On eight cores the new code held, and was whole after 93 s.
+- `writes-go-on-after-a-power-cut` failed twice with the new code, once with 8 errors beside the linters, and the old code did not finish it in 115 s. On 32 quiet cores writes stood for 1, 3 and 3 s before, and for 2 s each time after, with no error.
