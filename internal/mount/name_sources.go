@@ -3,6 +3,7 @@ package mount
 import (
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -58,13 +59,18 @@ func (fs *filesystem) renameSource(r *request, now dentry.Sighting) (dentry.Sigh
 
 // refuseUnseenRename fails the look-up of a rename whose names cannot be seen, if its source may be a leased name that has changed.
 // Such a rename holds the lock of its source's directory.
+//
+// ESTALE has the kernel begin the call again, and then believe no timeout. But it would also drop a name that was being checked, with its mounts.
 func (fs *filesystem) refuseUnseenRename(r *request, parent uint64, leased []dentry.Sighting) error {
-	if slices.ContainsFunc(leased, func(l dentry.Sighting) bool {
+	if !slices.ContainsFunc(leased, func(l dentry.Sighting) bool {
 		return fs.hasLeft(r, l) && (l.At.Parent == parent || fs.isLocked(l.At.Parent))
 	}) {
-		return errTryAgain
+		return nil
 	}
-	return nil
+	if r.asker().Stack().LooksUpAfresh() {
+		return syscall.ESTALE
+	}
+	return errTryAgain
 }
 
 // hasLeft is true in doubt.

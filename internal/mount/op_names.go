@@ -67,13 +67,15 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	}
 	now := dentry.Sighting{At: at, Name: schema.Link{Dir: r.inode, Name: name}, Inode: answer.Inode, Kind: answer.Mode & syscall.S_IFMT, Target: answer.Target, When: r.ctx.began}
 	source, refusal := fs.renameSource(&r, now)
-	if refusal == nil && answer.IsDir() {
-		var lift func()
-		lift, refusal = fs.withdrawMoved(&r, had, now)
-		defer lift()
-	}
 	if refusal != nil {
-		return r.end(errTryAgain)
+		return r.end(refusal)
+	}
+	if answer.IsDir() {
+		lift, failure := fs.withdrawMoved(&r, had, now)
+		defer lift()
+		if failure != nil {
+			return r.end(errTryAgain)
+		}
 	}
 	how := undisguised
 	if err == nil {

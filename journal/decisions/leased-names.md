@@ -28,7 +28,10 @@ It needs no change of protocol, and takes the same path on every kernel. A chang
 
 - **A recall of the inode's record ends the name's lease too.** The kernel judges `chmod` and the sticky bit by the owner that the last look-up gave it.
 - **A lease is ended before its name moves,** whether by a rename or by a look-up elsewhere. Otherwise a late reply puts its timeout on the new name. The trial had no such rule for look-ups, and once lost a submount in `mounts-follow-two-quick-renames`. That may have been the cause, but we could not show it.
-- **A rename's source may not be heard.** It can have changed only if a lease was recalled since the caller's last request, or that request is over 0.25 s old. Only then is `/proc` asked. A rename whose names cannot be seen gets `EINTR` if such a name has changed in a directory that it has locked.
+- **A rename's source may not be heard.** It can have changed only if a lease was recalled since the caller's last request, or that request is over 0.25 s old. Only then is `/proc` asked. A rename whose names cannot be seen is refused if such a name has changed in a directory that it has locked.
+  That was always `EINTR`, which three tortures then met on a busy machine. We first guessed at two renames to one name, and 4,660 of those gave none. A torture beside 20 busy loops, with each refusal logged, gave one in this place.
+  A move that keeps its last name counts as unseen when the mount cannot follow its path, and `overtaken-move-is-not-interrupted` forces that.
+  A look-up of a name that the kernel does not have now gives `ESTALE`, so the kernel begins the call again without its cached names. The check of one that it has still gives `EINTR`, since `ESTALE` would detach its mounts.
 - **Only a path waits.** A create checks its directory under that directory's lock, which the end of a missing name's lease needs.
 - **An overlay checks only its top layer's directory.** We guessed that every use of a name follows a check, and `overlay-shows-no-replaced-name` then showed an old file. A mount stops leasing when an overlay is made on it.
 

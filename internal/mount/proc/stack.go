@@ -22,6 +22,9 @@ func (s Stack) has(text string) bool { return bytes.Contains(s, []byte(text)) }
 // Revalidates reports whether a look-up checks a name that the kernel has. If it fails, the kernel drops that.
 func (s Stack) Revalidates() bool { return s.has(" fuse_dentry_revalidate") }
 
+// LooksUpAfresh reports whether a look-up is seen to be of a name that the kernel does not have.
+func (s Stack) LooksUpAfresh() bool { return s.has(" fuse_lookup+") }
+
 // HoldsParent reports whether a look-up is seen to be made under its directory's lock, so that no rename can cross it.
 func (s Stack) HoldsParent() bool {
 	return s.Renames() || s.has("lookup_slow") || s.has("lookup_one_qstr") || s.has("__lookup_hash") || s.has("filename_create")
