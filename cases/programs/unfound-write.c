@@ -18,8 +18,9 @@
 enum { PRESENT = 256, BUFFERS = PRESENT + 1, EACH = 8, START = 4096 - PRESENT * EACH, WHOLE = START + BUFFERS * EACH };
 enum { EARLIER = 7 }; // bytes that are synced first
 enum { I386_IO_SETUP = 245, I386_IO_SUBMIT = 248 };
-enum { ENTRY, VECTOR, OTHER_FILE, OTHER_BYTES, NO_DESCRIPTOR, SUBMIT_386, WAYS };
-static const char *ways[] = {"entry was used again", "vector was used again", "entry names another file", "entry names other bytes", "ring has no descriptor", "call is a 32-bit io_submit"};
+enum { ENTRY, VECTOR, OTHER_FILE, OTHER_BYTES, OTHER_REGISTERED, REGISTERED, NO_DESCRIPTOR, SUBMIT_386, WAYS };
+static const char *ways[] = {"entry was used again", "vector was used again", "entry names another file", "entry names other bytes",
+			     "entry names another registered file", "file is registered", "ring has no descriptor", "call is a 32-bit io_submit"};
 enum { EXITS, EXECUTES, CLOSES, SYNCS, OUTLIVES, LEAVES_OPEN, ENDINGS };
 static const char *endings[] = {"exited during it", "called execve during it", "closed", "synced", "closed long after its thread had ended", "exited after it"};
 
@@ -40,10 +41,14 @@ static int write_by_ring(void) {
 		must(syscall(SYS_io_uring_register, ring, IORING_REGISTER_RING_FDS, &slot, 1) == 1 && close(ring) == 0);
 		ring = slot.offset, flags = IORING_ENTER_REGISTERED_RING;
 	}
+	if (way == OTHER_REGISTERED || way == REGISTERED)
+		must(syscall(SYS_io_uring_register, ring, IORING_REGISTER_FILES, (int[]){way == REGISTERED ? fd : memfd_create("other", 0)}, 1) == 0);
 	for (int n = 0; n < BUFFERS; n++)
 		vector[n] = (struct iovec){n < PRESENT ? present : last, EACH};
 	entries[0] = (struct io_uring_sqe){.opcode = IORING_OP_READ, .flags = IOSQE_IO_LINK, .fd = gate[0], .addr = (long)&byte, .len = 1};
 	entries[1] = (struct io_uring_sqe){.opcode = IORING_OP_WRITEV, .fd = fd, .addr = (long)vector, .len = BUFFERS, .off = START};
+	if (way == REGISTERED)
+		entries[1].flags = IOSQE_FIXED_FILE, entries[1].fd = 0;
 	((unsigned *)(queues + p.sq_off.array))[1] = 1;
 	__sync_fetch_and_add((unsigned *)(queues + p.sq_off.tail), 2);
 	must(syscall(SYS_io_uring_enter, ring, 2, 0, flags, 0, 0) == 2);
@@ -55,6 +60,8 @@ static int write_by_ring(void) {
 	if (way == OTHER_FILE || way == OTHER_BYTES)
 		entries[1] = (struct io_uring_sqe){.opcode = IORING_OP_WRITE, .fd = way == OTHER_FILE ? memfd_create("other", 0) : fd,
 						   .addr = (long)(way == OTHER_FILE ? present : other), .len = PRESENT * EACH, .off = START};
+	if (way == OTHER_REGISTERED)
+		entries[1] = (struct io_uring_sqe){.opcode = IORING_OP_WRITE, .flags = IOSQE_FIXED_FILE, .addr = (long)present, .len = PRESENT * EACH, .off = START};
 	must(write(gate[1], "", 1) == 1);
 	while (ending <= EXECUTES) // the worker may be killed first, and a thread that looked could then be told the true count
 		pause();
@@ -139,8 +146,8 @@ int main(int, char **argv) {
 				must(wait(&status) > 0);
 				long size = size_of(there);
 				int moved = rename(there, final) == 0, right;
-				if (ending <= EXECUTES)
-					right = size == EARLIER && !moved;
+				if (ending <= EXECUTES) // a like request to a registered file may be the true one
+					right = (size == EARLIER || way == OTHER_REGISTERED) && !moved;
 				else if (ending == LEAVES_OPEN) // nothing shows that a ring without a descriptor has finished
 					right = size == WHOLE || way == NO_DESCRIPTOR && size == EARLIER && !moved;
 				else

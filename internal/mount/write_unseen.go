@@ -16,17 +16,18 @@ import (
 //
 // Any other is dropped, and the file's writers fail. If a request showed that it went further, the calls before it have been published first.
 //
-// A ring's worker also ends with the thread that made it, and a program may take its results and then exit. /proc hints at both, and proves neither.
-// Such a call is kept in doubt: the file becomes incomplete, unless the program closes or syncs it.
+// A ring's worker also ends with the thread that made it, a program may take its results and then exit, and a request may name a registered file.
+// /proc hints at each, and proves none. Such a call is kept in doubt: the file becomes incomplete, unless the program closes or syncs it.
 
 // An unseenCall is such a write, as of one of its parts. If no request was found, it may be several that follow each other.
 type unseenCall struct {
 	file         *openFile
 	thread       proc.Thread
-	serial, next uint64               // of the part that would follow
-	arrived      uint64               // bytes
-	requests     []proc.VectoredWrite // that begin with just those
-	ended        bool                 // one of them has no more
+	serial, next uint64              // of the part that would follow
+	arrived      uint64              // bytes
+	requests     []proc.WriteRequest // that begin with just those
+	ended        bool                // one of them has no more
+	proved       bool                // and is known to be to this file
 	rings        *proc.HeldRings
 	program      *proc.Program
 	told         atomic.Bool // of an error, while its caller lived
@@ -64,7 +65,7 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 		}
 	}
 	// The bytes of a splice(2) are the kernel's, so only a withdrawal can end it early.
-	mayGoOn := !c.ended && writer.WritesOwnMemory()
+	mayGoOn := !c.proved && writer.WritesOwnMemory()
 	if mayGoOn && c.program == nil {
 		c.program = fs.programs.Of(writer)
 	}
@@ -80,10 +81,10 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 		if !suspect || c.told.Load() || !replaceable && !c.thread.IsDying() {
 			return false
 		}
-		if !c.rings.AreReaped() && !c.program.SeemsToRun() {
+		if seemsWhole := c.ended && !unsynced || c.rings.AreReaped() || c.program.SeemsToRun(); !seemsWhole {
 			return true
 		}
-		if !c.ended {
+		if !c.proved {
 			fs.doubt(c)
 		}
 		return false
@@ -98,9 +99,10 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 func (c *unseenCall) match(data []byte) {
 	from := c.arrived
 	c.arrived += uint64(len(data))
-	ends := func(w proc.VectoredWrite) bool { return w.Length() == c.arrived && w.Has(from, data) }
-	if c.ended = slices.ContainsFunc(c.requests, ends); !c.ended {
-		c.requests = slices.DeleteFunc(c.requests, func(w proc.VectoredWrite) bool { return w.Length() <= c.arrived || !w.Has(from, data) })
+	ends := func(w proc.WriteRequest) bool { return w.Length() == c.arrived && w.Has(from, data) }
+	c.proved = slices.ContainsFunc(c.requests, func(w proc.WriteRequest) bool { return !w.ToAnyFile && ends(w) })
+	if c.ended = c.proved || slices.ContainsFunc(c.requests, ends); !c.ended {
+		c.requests = slices.DeleteFunc(c.requests, func(w proc.WriteRequest) bool { return w.Length() <= c.arrived || !w.Has(from, data) })
 	}
 }
 

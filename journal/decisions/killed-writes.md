@@ -69,8 +69,8 @@ The two hints can each be wrong. A multishot request upsets the counts of a ring
 **What it costs.** A program whose last request is not found, and that exits without `close`, leaves an incomplete file. If its ring still has a request pending, such as a timeout, it also loses what was unpublished, which it used to keep.
 After one part without a request, the parts that follow on from it count as one call until the next publication. Each part whose request is found costs one more copy of its bytes, which we did not time.
 
-**What is taken on trust.** `/proc` does not say which inode a ring's registered file is. So a request through one counts if its offset, length and bytes agree.
-To be misled, the mount must miss the true request, and find one to another registered file with exactly the bytes that had come.
+`/proc` does not say which inode a ring's registered file is. We first counted such a request as proof if its offset, length and bytes agreed, and a like request to another registered file then let a torn file be renamed.
+It is now a third hint. So a program that writes through a registered file, and ends at once without `close(2)` or a sync, keeps its bytes in an incomplete file. `IORING_OP_CLOSE` of such a file does not help, since it sends no `FLUSH`.
 
 Each part from a ring costs a listing of the process's descriptors and a copy of the ring's entries. An unseen call of several parts waits for a publication, and a `writev` costs one look at its signals.
 

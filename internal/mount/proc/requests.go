@@ -9,13 +9,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// A WriteRequest is one by io_uring, io_submit(2) or a 32-bit call.
+type WriteRequest struct {
+	VectoredWrite
+	// ToAnyFile marks one to a file that is registered with its ring. /proc does not say which inode that is.
+	ToAnyFile bool
+}
+
 // noOffset is that of a request which goes by its open file's.
 const noOffset = math.MaxUint64
 
-// WriteRequests returns the writes to the file, by io_uring, io_submit(2) or a 32-bit call, that may begin at the offset. An append may name any.
+// WriteRequests returns those to the file that may begin at the offset. An append may name any.
 // Rings is nil unless the caller ServesRing.
 // A ring also shows requests that are long over, and no longer shows one whose entry the program has used again.
-func (c *Caller) WriteRequests(rings *HeldRings, file File, offset uint64, appends bool) (requests []VectoredWrite) {
+func (c *Caller) WriteRequests(rings *HeldRings, file File, offset uint64, appends bool) (requests []WriteRequest) {
 	t, call, ofFile := c.Thread, c.Call(), map[uint32]bool{}
 	isOfFile := func(descriptor uint32) bool {
 		if _, known := ofFile[descriptor]; !known {
@@ -28,23 +35,24 @@ func (c *Caller) WriteRequests(rings *HeldRings, file File, offset uint64, appen
 	address, count := uint64(uint32(call.Args[1])), uint64(uint32(call.Args[2]))
 	switch {
 	case call.is386(sysWrite386, sysPwrite386):
-		return []VectoredWrite{t.request(address, count, 0)}
+		return []WriteRequest{{VectoredWrite: t.request(address, count, 0)}}
 	case call.is386(sysWritev386, sysPwritev386, sysPwritev2386):
-		return []VectoredWrite{t.request(address, count, 4)}
+		return []WriteRequest{{VectoredWrite: t.request(address, count, 4)}}
 	case call.Number == unix.SYS_IO_SUBMIT || call.is386(sysIOSubmit386):
 		writes, _ := t.submitted(call, aioPwrite, aioPwritev)
 		for _, w := range writes {
 			if mayBegin(w.Offset) && isOfFile(w.Descriptor) {
-				requests = append(requests, t.request(w.Address, w.Count, map[uint16]int{aioPwritev: call.wordBytes()}[w.Opcode]))
+				requests = append(requests, WriteRequest{VectoredWrite: t.request(w.Address, w.Count, map[uint16]int{aioPwritev: call.wordBytes()}[w.Opcode])})
 			}
 		}
 	case rings != nil:
-		const registeredFile = 1 // IOSQE_FIXED_FILE; /proc does not say which inode that is
+		const registeredFile = 1 // IOSQE_FIXED_FILE
 		order := binary.NativeEndian
 		for entry := range slices.Chunk(rings.entries(), ringEntryBytes) {
 			word, writes := ringWrites[entry[0]]
-			if writes && mayBegin(order.Uint64(entry[8:])) && (entry[1]&registeredFile != 0 || isOfFile(order.Uint32(entry[4:]))) {
-				requests = append(requests, t.request(order.Uint64(entry[16:]), uint64(order.Uint32(entry[24:])), word))
+			registered := entry[1]&registeredFile != 0
+			if writes && mayBegin(order.Uint64(entry[8:])) && (registered || isOfFile(order.Uint32(entry[4:]))) {
+				requests = append(requests, WriteRequest{t.request(order.Uint64(entry[16:]), uint64(order.Uint32(entry[24:])), word), registered})
 			}
 		}
 	}
