@@ -42,3 +42,21 @@ An independent recorder of calls under faults held in five seeds of five at `73c
 
 At least five entries of `cases/impossible` are trades and not strict impossibilities: two moves between parents, write leases, a new owner's `chmod`,
 `sendfile` after a lost lock, and long untraced writes through `O_RDWR`. The refusal for `syncfs` was argued, and not built. What NFS does is from memory.
+
+## What was known only from reading, or seen once
+
+Each loss or wrong answer needs one of these ends: a cure, a true error, a refusal of the set-up, a proof that the kernel never asks, or a real attempt that cannot reproduce it.
+This table has every item of "Wrong answers" in `docs/races.md`, and of "Seen once, or known from reading the code" in `docs/known-issues.md`, as they stood at `b2a424cb`. The judgements are model-labelled.
+
+| Item | End | Record, and test |
+|---|---|---|
+| Part of an unseen write whose request cannot be found | **True error.** It was reproduced, 24 times of 24. The write is dropped, or the file is incomplete. | [killed-writes.md](killed-writes.md#a-write-whose-request-cannot-be-found); `unfound-write-cut-by-an-exit-is-absent` |
+| Zeros at the end of a growing file, for a splice | **Not reproduced,** in 45 appends beside 400 starved followers, nor in 319,710 calls by a process that was sent its descriptor. Linux 6.5 itself was not tried. | [The first attempt](../bugs/reads/open-zeros-for-a-starved-reader.md), [the second](one-state-for-every-read.md#zeros); `starved-follower-gets-no-zeros`, `sendfile-of-a-sent-log-has-no-zeros` |
+| `trash purge NAME/` purges files of that name | **Cure.** It was reproduced. A path that ends in `/`, `.` or `..` now names only directories. | `purge-of-a-directory-spares-files-of-its-name` |
+| `scrub --once` says "No problems" beside a rotten only copy | **Cure.** No copy is called the last while a server is away, and the verdict was simply dropped. The file is now listed as unreadable, and a pass that left copies unchecked says so. `status` still shows the copy's server as catching up, which means that it has a copy to prove. | `TestAScrubNamesFilesWhoseOnlyCopyWithinReachIsRotten` |
+| An older release's killed mount left a file that is not marked incomplete | **None of those.** That release stored no mark, or removed it at the first sync. The file's record is just that of a closed file, so no later release can tell. Every mark that was stored is obeyed. | `fs/namespace/intent_test.go`, for the stored marks |
+| Cases that stall or get `EIO` on an emulated Linux 6.1 | **True error.** A killed write that waits too long is dropped whole, and its file's writers are told. | [calls-in-parts.md](calls-in-parts.md#three-cases-on-an-emulated-linux-61); `killed-write-that-waits-is-absent-and-told-of` |
+| `EINTR` from the rename of a directory | A false error, and no wrong answer. It was reproduced and cured. | [leased-names.md](leased-names.md#rules-that-were-not-obvious); `overtaken-move-is-not-interrupted` |
+| A mount refuses a renumbered cluster | A false error, and no wrong answer. It has not been tried. | [Its page](../bugs/backup/open-edges-of-salvages-and-upgrades.md) |
+| `ESTALE` from an `open` with `O_CREAT` | A false error, and no wrong answer. | `docs/races.md`, under "Names" |
+| A slow refill, 800 slow mounts, and a save of 38 s | Stalls. None lost a byte or gave a wrong one, as far as their records say. | [The refill](../fault-tests.md#a-slow-refill), [the mounts](after-a-power-cut.md) |
