@@ -25,5 +25,5 @@ Each decision has one file, with the problem, the options and their numbers, the
 - **Bugs.** Each since `f7c9a75` has a file, in the folder of its area: [backup](bugs/backup/), [blocks](bugs/blocks/), [fences](bugs/fences/), [gateways](bugs/gateways/), [locks](bugs/locks/), [maps](bugs/maps/), [mounts](bugs/mounts/), [names](bugs/names/), [permissions](bugs/permissions/), [reads](bugs/reads/), [security](bugs/security/), [store](bugs/store/), [trash](bugs/trash/), [writes](bugs/writes/). [The earlier ones](bugs/before-f7c9a75.md) share a file. A name that begins with `open-` was open when it was written, and [the README](../README.md#known-issues) says what is open now.
 - **Runs of older commits:** [the torture](runs/torture.md), [the simulation](runs/simulation.md), [beside MooseFS](runs/benchmarks.md), [separate machines](runs/farm.md), [twenty machines](runs/small-farm.md), [older kernels](runs/kernels.md), [the audit](runs/audit.md).
 - [A trial of the manual](runs/newcomer.md) has where a new reader was stuck, and what that changed.
-- [recorder-runs.md](recorder-runs.md) has the runs of format 6 under an independent recorder.
+- [recorder-runs.md](recorder-runs.md) has the runs of format 6 under an independent recorder, and [runs/promises.md](runs/promises.md) its verdict on each promise.
 - [costs.md](costs.md) has what the fixes cost, [fault-tests.md](fault-tests.md) the fault tests that failed or were changed, and [reviews.md](reviews.md) a second reading of the protocols and of changed tests.

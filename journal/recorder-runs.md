@@ -99,3 +99,30 @@ Scripts that compare a cluster with a model found no loss and nothing stale. The
 | Names and attributes | `ef851a2f`, `6d179076` | 3,119 changes, compared with tmpfs |
 
 `6d179076` kept a restarted mount's inputs from their writers for longer than the promised 15 s. `restarted-reader-holds-no-input` showed that, and holds since `e4e534e4`.
+
+## Seeds 7401 and later
+
+[The promises, checked under faults](runs/promises.md) has what these runs show of each promise. Each seed ran once, for 100 to 200 s, on four cores of an overloaded machine.
+
+The recorder gained fixed sets, a mount with a cache on disk, and loads for snapshots, quotas, totals, reservations, incomplete files and one crowded directory. Its new faults hurt a minority or a majority of each set,
+put back a server's notes with its disk, start forgetful servers beside stale ones, and rot data. Fourteen falsified records were given to the new checks, and each was caught. The recorder is not in this repository.
+
+| Seed | Build | Form | Calls | Faults | Lost | Wrong | Other needless errors or waits | Needless errors after a mapper's death | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| 7402 | `b2a424cb` | Every older load | 44,464 | 36 | 0 | 0 | 0 | 4 | **Fails** |
+| 7403 | `b2a424cb` | Two sets of five and a spare, every older load | 23,260 | 21 | 0 | 0 | 113 | 0 | **Fails** |
+| 7404 | `29d93aa5` | The new loads | 6,602 | 17 | 0 | 0 | 0 | 0 | Holds |
+| 7406 | `1212523b` | Two sets of five, with faults of sets and disks | 5,667 | 20 | 0 | 0 | 0 | 0 | Holds |
+| 7407 | `1212523b` | The disks fill | 7,408 | 28 | 0 | 0 | 0 | 0 | Holds |
+| 7408 | `1212523b` | Only mounts are hurt, and tasks are killed | 16,723 | 32 | 0 | 0 | 0 | 0 | Holds |
+| 7409 | `95866057` | Two sets of three and a spare, power cuts and rebuilds | 19,788 | 29 | 0 | 0 | 0 | 0 | Holds |
+| 7410 | `59f6d934` | One block server's data rots | 12,239 | 42 | 1 | 0 | 1 | 0 | **Fails** |
+| 7411 | `3744b583` | The default lease, one fault at a time, and pauses of 30 s | 14,286 | 12 | 0 | 0 | 2 | 0 | **Fails** |
+
+These runs could not be judged:
+
+| Seed | What happened |
+|---|---|
+| 7401 | The recorder still asked for mounts without root's powers, which are now refused. We stopped it. |
+| 7405 | The machine ran out of process numbers. That ended five mounts and the recorder's faults, and left a server cut off. Its 52,906 calls show no loss. |
+| 7412 | The machine's disk was so busy that the load began before its directories had been made. The checker took 5,467 `ENOENT`s from that for wrong answers. The recorder now gives up instead. |
