@@ -26,4 +26,5 @@ Each decision has one file, with the problem, the options and their numbers, the
 - **Runs of older commits:** [the torture](runs/torture.md), [the simulation](runs/simulation.md), [beside MooseFS](runs/benchmarks.md), [separate machines](runs/farm.md), [twenty machines](runs/small-farm.md), [older kernels](runs/kernels.md), [the audit](runs/audit.md).
 - [A trial of the manual](runs/newcomer.md) has where a new reader was stuck, and what that changed.
 - [recorder-runs.md](recorder-runs.md) has the runs of format 6 under an independent recorder, and [runs/promises.md](runs/promises.md) its verdict on each promise.
+- [An outside trial](runs/outside-trial.md) has what a user and operator could break in snapshots, quotas, upgrades, healing and the caches.
 - [costs.md](costs.md) has what the fixes cost, [fault-tests.md](fault-tests.md) the fault tests that failed or were changed, and [reviews.md](reviews.md) a second reading of the protocols and of changed tests.
