@@ -114,6 +114,12 @@ func (x *strike) forget(briefly bool) {
 	restartA()
 }
 
+// cutPowerOfSet has a fixed set start whole, on disks that must not be taken for old.
+func (x *strike) cutPowerOfSet() {
+	set := pick(x.random, x.Metas[:3], x.Metas[3:6])
+	x.inflict("cut the power of", Names(set), func() func() { return Together(set, (*Node).CutPower) })
+}
+
 func (x *strike) loseBlockDisk() {
 	if x.Shape.Copies > 1 && !x.blockDiskLost.Swap(true) {
 		x.loseDisk(x.anyBlock())

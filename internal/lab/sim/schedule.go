@@ -64,6 +64,8 @@ const (
 	Holds Mix = "holds"
 	// Rollbacks brings metadata servers back on disks that lack only their last moments.
 	Rollbacks Mix = "rollbacks"
+	// FixedSets restarts whole sets of metadata servers, beside old disks and moves.
+	FixedSets Mix = "sets"
 	// Backups hurts servers while a backup is taken and copied, and then restores it.
 	Backups Mix = "backups"
 	// Compaction is Features with faults at one step or another of splitting and moving pieces.
@@ -92,6 +94,8 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 		}
 		t.Logf("{keep:%v ACL:%t backup:%t}", show.keep, show.hasACL, show.hasBackup)
 	case Anything, Fences, Rollbacks, Backups:
+	case FixedSets:
+		shape.putOnSets()
 	case Holds:
 		shape.Hold = true
 	case Rebuilds, Healing:
@@ -166,6 +170,12 @@ func drawShape(random *rand.Rand) Shape {
 	return shape
 }
 
+// putOnSets gives the shape two fixed sets of three.
+func (s *Shape) putOnSets() {
+	s.Meta, s.Replicas, s.Partitions = 6, 3, max(s.Partitions, 2)
+	s.Sets = [][]string{{"meta1", "meta2", "meta3"}, {"meta4", "meta5", "meta6"}}
+}
+
 // underLoad records the load while trouble runs.
 func (s *schedule) underLoad(maxWriteBytes int, trouble func()) *history.Record {
 	s.AwaitHealth()
@@ -207,6 +217,10 @@ func (mix Mix) draw(random *rand.Rand) (kinds []func(*strike), count int) {
 	case Rollbacks:
 		hurt := func(x *strike) { x.hurt(x.anyMeta().Node) }
 		return []func(*strike){(*strike).briefAmnesia, (*strike).briefAmnesia, hurt, pick(random, faults()...)}, 1 + random.IntN(4)
+	case FixedSets:
+		hurt := func(x *strike) { x.hurt(x.anyMeta().Node) }
+		return []func(*strike){(*strike).cutPowerOfSet, hurt, pick(random, (*strike).loseMetaDisk, (*strike).amnesia, (*strike).briefAmnesia),
+			pick(random, faults()...), pick(random, faults()...)}, 3 + random.IntN(5)
 	case Backups:
 		return []func(*strike){(*strike).interruptBackup, (*strike).interruptBackup, pick(random, (*strike).moveCopies, (*strike).moveReplicas),
 			pick(random, faults()...), pick(random, faults()...)}, 2 + random.IntN(6)

@@ -46,3 +46,43 @@ func TestFixedSetsOutlastAMinorityOfEachAndMoveWhole(t *testing.T) {
 		c.CheckOffline()
 	})
 }
+
+func TestASetThatIsPutBackWhileTheBlockServersAreDownLosesNothing(t *testing.T) {
+	shape := Usual()
+	shape.putOnSets()
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		set := c.Metas[3:6]
+		backUp := func() (restores []func()) {
+			for _, m := range set {
+				restores = append(restores, m.BackUp())
+			}
+			return restores
+		}
+		restart := Together(set, (*Node).Kill)
+		older := backUp()
+		restart()
+		names := c.publishEverywhere(a, "later")
+		time.Sleep(2 * time.Second)
+
+		restartBlocks, restart := Together(c.Blocks, (*Node).Kill), Together(set, (*Node).Kill)
+		later := backUp()
+		all(older...)()
+		restart()
+		time.Sleep(20 * time.Second)
+		status, err := control(c, store.GetStatus, &wire.Empty{})
+		if c.Must(err); status.Partitions[1].Leader != "" {
+			c.Fatalf("%s leads on an old disk", status.Partitions[1].Leader)
+		}
+
+		restart = Together(set, (*Node).Kill)
+		all(later...)()
+		restart()
+		restartBlocks()
+		c.AwaitHealth()
+		for _, name := range names {
+			_, err := b.ReadFile(name)
+			c.Must(err)
+		}
+		c.CheckOffline()
+	})
+}

@@ -50,6 +50,9 @@ type Panel struct {
 	OtherPeers [][]string
 	// Neighbours are the addresses of the witnesses in this server's failure domain. See neighbours.go.
 	Neighbours []string
+	// Outsiders are the addresses of servers that have no seat, and are only asked. If AwaitsOutsider, Judge waits for one. See outsiders.go.
+	Outsiders      []string
+	AwaitsOutsider bool
 	// Own, if not nil, is this server's witness. It has no seat, but its disk says which founding the server belongs to.
 	Own *Witness
 	// Foreign, if not nil, is called with the address of a witness that belongs to another, and so counts as down.
@@ -83,7 +86,9 @@ func (p *Panel) Judge(ctx context.Context, lineage Lineage, mark uint64) (isOld 
 	}
 	p.rivals = map[string]bool{}
 	isConclusive := func(answered map[string]bool) bool { return p.isConclusive(answered, mark) }
-	answered, err := p.ask(ctx, isConclusive)
+	answered, err := p.ask(ctx, func(answered map[string]bool) bool {
+		return isConclusive(answered) && (p.Highest() > mark || p.hasLeftSet(answered))
+	})
 	p.disk = View{}
 	maps.DeleteFunc(answered, func(addr string, _ bool) bool { return p.rivals[addr] })
 	return p.Highest() > mark || len(p.rivals) > 0 && !isConclusive(answered), err
@@ -157,6 +162,10 @@ func (p *Panel) consult(ctx context.Context, isQuorum func(answered map[string]b
 	for _, addr := range everyone {
 		calls.Go(func() { p.call(ctx, addr, told, answers) })
 	}
+	for _, addr := range p.Outsiders {
+		everyone = append(everyone, addr)
+		calls.Go(func() { p.call(ctx, addr, &statement{}, answers) })
+	}
 	answered := map[string]bool{} // false for those that have only failed
 	var enough <-chan time.Time
 	defer p.missing.Store(nil)
@@ -191,6 +200,10 @@ func (p *Panel) hear(ctx context.Context, a answer) bool {
 			p.Foreign(a.addr)
 		}
 		return false
+	}
+	if slices.Contains(p.Outsiders, a.addr) {
+		p.hearOutsider(&a.said.Testimony)
+		return true
 	}
 	p.abandoned, p.outlived[a.addr] = p.abandoned || a.said.Abandons, a.said.Outlived
 	if p.Own != nil && p.Own.latest.Load().forks(&a.said.Testimony) {

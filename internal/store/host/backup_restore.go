@@ -101,7 +101,7 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 	}
 	for _, s := range servers {
 		result.Servers, result.Addrs = append(result.Servers, s.Name), append(result.Addrs, s.addr)
-		result.Uneven = result.Uneven || request.Backup == 0 && slices.ContainsFunc(servers, s.isLaterThan)
+		result.Uneven = result.Uneven || request.Backup == 0 && (slices.ContainsFunc(servers, s.isLaterThan) || slices.ContainsFunc(servers, s.overheardMoreOf))
 	}
 	if err := orderAll(ctx, pool, servers, orderRestore, func(survivor) *restoreRequest { return request }); err != nil {
 		return nil, cutShort(err)

@@ -41,8 +41,10 @@ func (n *node) judgeDisk(ctx context.Context, found past) diskKind {
 	n.panel.Recall(found.incarnation, found.mark)
 	isOld := false
 	n.consult(ctx, func(ctx context.Context) (err error) {
-		if n.panel.Neighbours = nil; !n.isEvidentlyOld(found) && n.order.restore == nil { // only a disk that may be believed needs sure witnesses
-			n.panel.Neighbours = n.neighbours()
+		outsiders, areVital := n.outsiders()
+		n.panel.Outsiders, n.panel.Neighbours, n.panel.AwaitsOutsider = outsiders, nil, false
+		if !n.isEvidentlyOld(found) && n.order.restore == nil { // only a disk that may be believed needs sure witnesses
+			n.panel.Neighbours, n.panel.AwaitsOutsider = n.neighbours(), areVital
 		}
 		isOld, err = n.panel.Judge(ctx, found.lineage, found.mark)
 		return err

@@ -38,6 +38,9 @@ func (n *node) keepMark() error {
 		return err
 	}
 	n.workers.Go(n.keepHighWater)
+	if n.Founding.OnSets {
+		n.workers.Go(n.keepOverheard)
+	}
 	n.workers.Go(func() {
 		n.panel.Own.KeepIntroduced(n.ctx, n.Pool, func() []string { return slices.Concat(n.witnessesWithout(nil), n.BlockServers, n.SpreadBlockServers) })
 	})
@@ -122,7 +125,7 @@ func (n *node) takeOath() error {
 		return err
 	}
 	kind := n.judgeDisk(ctx, found)
-	n.excusedBefore, n.panel.OtherPeers = nil, nil
+	n.excusedBefore, n.panel.OtherPeers, n.panel.Outsiders = nil, nil, nil
 	if n.ctx.Err() != nil {
 		return n.ctx.Err()
 	}

@@ -15,7 +15,7 @@
 //	an election   peers.go, raft_election.go
 //	a wrong row   compare.go, compare_hash.go
 //	a move        steer.go, balance.go, snapshot.go, slot.go
-//	an old disk   disk_mark.go, disk_empty.go, disk_highwater.go, disk_lastwrite.go, disk_gap.go, disk_attest.go, disk_wary.go, disk_lastcopy.go
+//	an old disk   disk_mark.go, disk_empty.go, disk_highwater.go, disk_lastwrite.go, disk_gap.go, disk_attest.go, disk_outsiders.go, disk_wary.go, disk_lastcopy.go
 //	a backup      backup_cut.go, backup_backups.go, copies.go, parked.go, backup_revert.go
 //	a command     survey.go, orders.go, format.go, backup_restore.go, backup_salvage.go
 package host

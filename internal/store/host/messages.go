@@ -97,6 +97,8 @@ type report struct {
 	// SpareBytes is what the disk has free beyond twice its reserve, and Sizes what each partition's state takes of it.
 	SpareBytes int64
 	Sizes      []int64
+	// Mark is the newest on its disk, or zero. See disk_outsiders.go.
+	Mark uint64
 }
 
 // A claim says that a replica leads its partition.
@@ -144,6 +146,8 @@ type endings struct {
 	Unchanged bool
 	// Renumbered has the servers that have told this one of their new addresses, whether or not its roster has them.
 	Renumbered []roster.Server
+	// OnSets says that Heard has the marks of servers in other sets, which Seen lacks.
+	OnSets bool
 }
 
 // A HighWater says how far a server has got. It is zero for one that has never run. See disk_highwater.go.

@@ -275,7 +275,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 func (n *node) report() *report {
 	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, Unwell: n.isUnwell(), Hung: n.isHung()}
 	r.WantsAttestations, r.WantedPatience = n.now < n.askUntil, n.wantedPatience.Load()
-	r.SpareBytes, r.Sizes = n.spareBytes.Load(), n.replicaSizes()
+	r.SpareBytes, r.Sizes, r.Mark = n.spareBytes.Load(), n.replicaSizes(), n.reportedMark()
 	if !n.started {
 		return r
 	}
@@ -340,6 +340,7 @@ func (n *node) receive(e *envelope, back *wire.Back) {
 	}
 	if e.Report != nil {
 		from.report = *e.Report
+		n.overhear(from, e.Report.Mark)
 		n.noteClaims(slices.DeleteFunc(e.Report.Claims, func(c claim) bool { return int(c.Partition) >= len(n.slots) }))
 	}
 }

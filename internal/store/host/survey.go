@@ -84,7 +84,8 @@ func (n *node) endings(ctx context.Context) (*endings, error) {
 	all, err := ask(ctx, n, func() *endings {
 		// Salvaging comes first: if it is false, the disk shows all that an earlier salvage has done.
 		return &endings{Salvaging: n.salvaging.Load(), Name: n.Name, Site: n.routes.Load().Site, Roster: n.roster, Judged: n.started, Current: n.started && !n.standingBy && !n.restoring.Load(),
-			Founding: uint64(own.Founding()), LatestIncarnation: own.Incarnation(), HighWater: *n.highWater.Load(), Heard: own.Heard(), Seen: own.View().Seen, Renumbered: n.heardOf.Servers}
+			Founding: uint64(own.Founding()), LatestIncarnation: own.Incarnation(), HighWater: *n.highWater.Load(), Heard: own.Heard(), Seen: own.View().Seen, Renumbered: n.heardOf.Servers,
+			OnSets: n.Founding.OnSets}
 	})
 	if err == nil {
 		err = n.disk.Hold()
