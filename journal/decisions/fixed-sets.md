@@ -16,6 +16,27 @@ So `status` would have promised more than held. A server's witnesses are now the
 
 **What it costs.** Two losses are outlasted for certain, and not any minority. The number of sets is fixed. A lost server's set is rebuilt only on a server that has room for it, so without a spare it may stay one short.
 
+## A set that goes back whole
+
+That cure left a set with no witness among the other sets. `rolled-back-set-loses-nothing` put back the machines of one set of three while the block servers were down, and the set served its old state beside six servers that had never stopped.
+
+| Option | Outcome |
+|---|---|
+| Give servers of other sets seats again | Rejected. It is the wrong guess above. |
+| Call all other servers with each mark, without counting them | Not built. With 30 servers each ledger would get 29 calls a second, and attestations would wait behind their syncs. |
+| Let them keep lineages too, as witnesses do | Not built. A set that slipped through would make every other set give up its history, which is the right one. |
+| Put the mark in the report that each server already sends to all, save those once a second, and ask at a start | Chosen. It costs one sync a second, and no message but the question. |
+| Only ask, and listen for the usual 300 ms | Not enough. A set that starts first would serve. So a start waits for one server outside its set, or for a witness that has run on. |
+
+A start waits for them only if some partition has no majority without them, so it outlasts what `status` says. Servers without sets report no mark and ask nobody else.
+
+**What we had missed.** `paddock restore` compared only the marks that witnesses have first hand, so it took sets of different moments for even, and asked for no repair. It now also goes by the marks that were overheard.
+
+**What is left.** One answer is enough. If that comes from a server which went back too, or has an empty disk, and all that know better are down or 300 ms later, the set serves, and only a block server or a mount reports it afterwards.
+Waiting for more would keep a set from starting after losses that it must outlast, or would need a majority of every other set, which we did not try.
+An overheard mark names no boot. So a server that returns from an abandoned history, just as another set starts, may make that set stand by.
+Without sets, a metadata server that has no seat is still not asked. That takes more than seven servers, and fewer replicas than servers.
+
 ## Pacing the comparison
 
 Ten seconds into each term, every replica hashed its partition flat out, at about 0.8 s for a million files, and all of a server's partitions did so at once. That is as many busy processors as it has partitions.
