@@ -16,7 +16,8 @@ var SetIntent = fileMethod[SetIntentRequest, wire.Empty](439, "SetIntent")
 type SetIntentRequest struct {
 	Change
 	Inode paddock.Inode
-	// Writing says whether the epoch is writing the file. It is ignored if there is a Loss.
+	// Writing says whether the epoch is writing the file.
+	// Beside a Loss it changes no other intent, and says that the loss follows every change that the epoch has made so far.
 	Writing bool
 	// Loss reports writes that the mount has dropped. It replaces an earlier report with its Number.
 	Loss *schema.Intent

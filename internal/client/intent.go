@@ -20,7 +20,8 @@ import (
 // A create or a truncation stores the intent at no cost. Otherwise the write waits for one commit. The intent is removed
 // once all is published, and each handle that has created, truncated or written the file, has been released, or the file synced.
 // A store makes no request that could bring it back, so no sync removes it while a handle is left that could map the kernel's pages.
-// The publication of a sync takes the removal along. A draft that drops writes first reports its loss.
+// The publication of a sync takes the removal along. A draft that drops writes first reports its loss,
+// which takes its version from the intent: the mount may have missed the answers to its own changes.
 // fs/namespace/intent.go has what the servers make of it.
 
 // reportPatience is how long a close or a sync waits for the servers to hear of it. Its own outcome is known, so no outage may change that.
@@ -205,7 +206,8 @@ func (d *draft) finish(ctx context.Context) error {
 
 // dropIntentIfDue works in the background. It needs file.mu.
 func (d *draft) dropIntentIfDue() (dropping bool) {
-	isDue := func() bool { return d.intent.mayBeStored && !d.needsIntent(0) }
+	reported := d.loss // a later loss needs the intent, and has it removed afterwards
+	isDue := func() bool { return d.intent.mayBeStored && !d.needsIntent(0) && d.loss == reported }
 	if !isDue() {
 		return false
 	}
@@ -232,22 +234,38 @@ func (d *draft) dropIntentIfDue() (dropping bool) {
 
 // reportLoss tells the servers of the draft's loss, or that each of its writers has had the error. It needs file.mu.
 // On full disks an error excuses nothing, since so many programs go on regardless.
-func (d *draft) reportLoss(heard bool) {
+// Only the first report is sure to come before any intent of a later draft.
+func (d *draft) reportLoss(first, heard bool) {
 	noRoom := errors.Is(d.loss.err, syscall.ENOSPC)
 	loss := &schema.Intent{Number: d.loss.number, Version: d.loss.version, NoRoom: noRoom, Lasting: !heard && !d.loss.deserted}
 	if heard && !noRoom {
 		loss.State = schema.Unfinished
 	}
-	d.report(func(ctx context.Context) error { return d.sendIntent(ctx, api.SetIntentRequest{Loss: loss}) })
+	d.report(func(ctx context.Context) error {
+		return d.sendIntent(ctx, api.SetIntentRequest{Loss: loss, Writing: first})
+	})
 }
 
 // LeaveIncomplete marks the file so, though it drops nothing and fails nobody. It must come before Release.
 func (h *Handle) LeaveIncomplete() {
 	d := h.draft
+	_, end := h.holdIntent()
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	mark := &schema.Intent{Number: d.file.client.losses.number(), Version: d.file.attr.Version, State: schema.Unfinished, Lasting: true}
-	d.report(func(ctx context.Context) error { return d.sendIntent(ctx, api.SetIntentRequest{Loss: mark}) })
+	send := func(ctx context.Context) error {
+		return d.sendIntent(ctx, api.SetIntentRequest{Loss: mark, Writing: true})
+	}
+	d.report(send)
+	if len(d.pieces) > 0 { // their publication is no later write, so the mark must follow it
+		d.report(func(ctx context.Context) error {
+			if d.flush(ctx) != nil {
+				return nil // the draft reports its own loss
+			}
+			return send(ctx)
+		})
+	}
+	d.report(func(context.Context) error { end(); return nil })
 }
 
 // report makes a call in the background, after the draft's earlier ones, until it has an answer or the epoch has ended. It needs file.mu.

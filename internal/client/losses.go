@@ -35,7 +35,7 @@ const anyMapper writer = 0
 type loss struct {
 	number     uint64
 	err        error
-	version    uint64 // of the file, which lacks the writes
+	version    uint64 // of the file, which lacks the writes; the servers may know a later one
 	draft      *draft // whose writes they were, or nil
 	deserted   bool   // the writer had gone before, so a later version is a successor's
 	ordered    bool   // a map may tell of the writes
@@ -56,7 +56,7 @@ func (d *draft) noteLoss() {
 	unheard := slices.Collect(maps.Keys(d.writers))
 	d.loss = &loss{err: d.err, draft: d, ordered: d.ordered, version: version, deserted: d.pin != nil, unheard: unheard}
 	d.file.client.losses.add(&d.file.attr, d.file.inode, d.loss)
-	d.reportLoss(len(unheard) == 0)
+	d.reportLoss(true, len(unheard) == 0)
 }
 
 // told notes that the handle's program has had an error. Until the draft fails, that counts only for deserted pieces.
@@ -188,7 +188,7 @@ func (ls *losses) revise(ctx context.Context, inode paddock.Inode, change func(*
 	ls.mu.Unlock()
 	for _, d := range heard {
 		d.file.mu.Lock()
-		d.reportLoss(true)
+		d.reportLoss(false, true)
 		d.file.mu.Unlock()
 		d.awaitReport(ctx)
 	}

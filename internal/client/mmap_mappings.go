@@ -58,6 +58,7 @@ func (h *Handle) WriteBack(ctx context.Context, pages []byte, offset uint64) (ta
 	if h.draft.fail(err); h.draft.loss == nil {
 		h.draft.writers[anyMapper] = h.draft.parts
 		h.draft.noteLoss()
+		h.draft.dropIntentIfDue()
 	}
 	return false
 }

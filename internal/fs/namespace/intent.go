@@ -46,7 +46,14 @@ func (c *Call) SetIntent(r *api.SetIntentRequest) error {
 		if loss.Epoch = r.ID.Epoch; loss.Number == 0 || loss.Version > file.Version || loss.State != schema.Lost && loss.State != schema.Unfinished {
 			return syscall.EINVAL
 		}
-		file.removeIntent(loss.Epoch, loss.Number)
+		// A mount knows no version whose answer it has missed. Its Writing intent does, and a revision keeps what the first report found.
+		for _, writing := range file.writingIntents() {
+			if r.Writing && writing.Epoch == loss.Epoch && writing.Version != unknownVersion {
+				loss.Version = max(loss.Version, writing.Version)
+			}
+		}
+		earlier, _ := file.removeIntent(loss.Epoch, loss.Number)
+		loss.Version = max(loss.Version, earlier.Version)
 		c.addBroken(file, loss)
 	}
 	file.save(c.Tx)

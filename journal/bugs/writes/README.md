@@ -27,6 +27,7 @@
 - [A synced write returned before it was published](bug-a-synced-write-returned-unpublished.md)
 - [A write to the log stopped the tests' clock](bug-a-write-stopped-virtual-time.md)
 - [An exit counted as having heard of a loss](bug-an-exit-counted-as-hearing-of-a-loss.md)
+- [An unanswered change excused a later loss](bug-an-unanswered-change-excused-a-later-loss.md)
 - [An append's flag cannot be heeded where its call is not seen](bug-an-unseen-append-flag-cannot-be-heeded.md)
 - [Another user's long synced appends were torn](bug-another-users-synced-appends-were-torn.md)
 - [Concurrent truncations gave ESTALE](bug-concurrent-truncations-gave-estale.md)
