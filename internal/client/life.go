@@ -360,8 +360,11 @@ func (c *Client) live(ctx context.Context) (*life, error) {
 // Held reports whether the client knows that it is fenced, and has not rejoined.
 func (c *Client) Held() bool { return c.latest().ended() != nil }
 
-// LeaseLeft returns how long the servers will wait for this client, at least, if it falls silent now.
-func (c *Client) LeaseLeft() time.Duration { return c.latest().lease.Left() }
+// LeaseLeft returns how long the servers will wait for this client, at least, if it falls silent now, and the length of a whole lease.
+func (c *Client) LeaseLeft() (left, length time.Duration) {
+	l := c.latest().lease
+	return l.Left(), l.Length()
+}
 
 // Epoch returns the newest epoch that the client has taken.
 func (c *Client) Epoch() paddock.Epoch { return c.latest().lease.Epoch() }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client/delegation"
+	"github.com/paddockfs/paddock/internal/mount/guard"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -14,16 +16,18 @@ const (
 	guardGrace = 400 * time.Millisecond
 	// renewPause is between two updates of the times of all files.
 	renewPause = 500 * time.Millisecond
+	// dirtyPageCost is allowed for failing the write-back of one page after a kill. A busy machine takes about 20 µs.
+	dirtyPageCost = 50 * time.Microsecond
 )
 
 // guardedPages has the files that have pages, whose delegations the guard must know the ends of.
 type guardedPages struct {
 	mu    sync.Mutex
-	files map[paddock.Inode]struct{}
+	files map[paddock.Inode]guard.Pages
 	added wait.Bell
 }
 
-func (k kernel) NotePages(inode paddock.Inode, has bool) {
+func (k kernel) NotePages(inode paddock.Inode, has, storable bool) {
 	g := &k.guarded
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -36,39 +40,55 @@ func (k kernel) NotePages(inode paddock.Inode, has bool) {
 		k.showLife()
 		g.added.Ring()
 	}
-	g.files[inode] = struct{}{}
+	if g.files[inode] = guard.Harmless; storable && k.mapsDirectFiles { // before Linux 6.6 a splice first asks for the attributes that a notice has voided
+		g.files[inode] = guard.Exposed
+	}
 	k.keepPages(inode)
 }
 
-// keepPages leaves the guard half of the delegation's time for its work.
+// keepPages leaves the guard half of the delegation's time for its work. It needs guarded.mu.
 func (fs *filesystem) keepPages(inode paddock.Inode) {
-	fs.device.Guard.KeepPages(uint64(inode), time.Now().Add(max(fs.client.DelegationLasts(inode), 0)/2))
+	pages := fs.guarded.files[inode]
+	if pages == guard.Exposed && fs.client.Delegation(inode) == delegation.Exclusive {
+		pages = guard.Exclusive
+	}
+	fs.device.Guard.KeepPages(uint64(inode), pages, time.Now().Add(max(fs.client.DelegationLasts(inode), 0)/2))
 }
 
-// showLife lets the guard kill the mount only once its lease has run out, when the fence takes its stores anyway.
+// showLife lets the guard kill the mount only once the rest of the lease is needed to drop its pages. That is a tenth at least.
 func (fs *filesystem) showLife() {
 	now := time.Now()
-	fs.device.Guard.Spare(now.Add(guardGrace), now.Add(fs.client.LeaseLeft()))
+	left, length := fs.client.LeaseLeft()
+	needed := max(length/10, time.Duration(fs.inodes.StorablePages())*dirtyPageCost)
+	fs.device.Guard.Spare(now.Add(guardGrace), now.Add(left-needed))
 }
 
 // renewPages runs until ctx ends. It sleeps while no file has pages.
 func (fs *filesystem) renewPages(ctx context.Context) {
-	g := &fs.guarded
-	for renewed := time.Now(); wait.For(ctx, guardGrace/4); {
-		fs.showLife()
-		g.mu.Lock()
-		if time.Since(renewed) > renewPause {
-			for inode := range g.files {
-				fs.keepPages(inode)
+	for ctx.Err() == nil {
+		// A pass over thousands of files can take seconds, and the guard must not take the mount for stopped meanwhile.
+		busy, rest := context.WithCancel(ctx)
+		go func() {
+			for fs.showLife(); wait.For(busy, guardGrace/4); {
+				fs.showLife()
 			}
-			renewed = time.Now()
+		}()
+		for wait.For(ctx, renewPause) && fs.keepAllPages() {
 		}
-		idle := len(g.files) == 0
-		if g.mu.Unlock(); idle {
-			select {
-			case <-g.added:
-			case <-ctx.Done():
-			}
+		rest()
+		select {
+		case <-fs.guarded.added:
+		case <-ctx.Done():
 		}
 	}
+}
+
+func (fs *filesystem) keepAllPages() (hasAny bool) {
+	g := &fs.guarded
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for inode := range g.files {
+		fs.keepPages(inode)
+	}
+	return len(g.files) > 0
 }

@@ -18,13 +18,47 @@ Two wrong answers had one cause. The kernel keeps pages and ACLs with no timeout
 
 A busy machine started 4,000 such threads a second. Our first guard began when the delegation lapsed, and killed the mount only once 8,192 notices had slept for half a second. With 12,000 dirty pages that came up to a second too late.
 Our second began when half of the delegation's time was left, and killed after 2 s. That lost the stores of a mount that woke within its lease (`short-pause-spares-a-mount-with-many-stores`).
-So the kill now waits until the lease has run out. After a kill every request fails, so the first notice runs to the end.
+So our third waited until the lease had run out. After a kill every request fails, so the first notice runs to the end.
 
 Our first mount had a timer for each file, at 100 ms once its delegation had lapsed. With 8,000 maps in an outage that is 80,000 a second. One word now says that the mount runs, and the files' times are renewed together.
 
-After that kill the dropping races the fence. With `LEASE=10s DIRTY=60000`, `stopped-mount-maps-no-old-input` lost that race in one run of two. Capping a mount's dirty pages by its `max_bytes` in `/sys/class/bdi` would end both the kill and the race, from Linux 6.2. It was not tried.
+After that kill the dropping raced the fence. With `LEASE=10s DIRTY=60000`, `stopped-mount-maps-no-old-input` lost that race in one run of two. [Dirty pages](#dirty-pages) tells what became of that.
 
 A load that the mount had in hand when it was stopped is read again when it wakes. Otherwise a reader that came after the overwrite, and waited for that page, would get the old bytes.
+
+## Dirty pages
+
+The notice unmaps and locks it, and `fuse_launder_folio` then waits for the answer to its write-back. A fault waits for that lock: `next_uptodate_folio` skips a locked page, and `filemap_fault` locks it.
+But `filemap_get_pages` takes a page that is up to date without its lock, so `filemap_splice_read` gives it. In 6.1 a splice first asks for the attributes that the notice has voided, and in 6.12.124 `fuse_splice_read` reads a direct file by request. 7.3 does neither.
+The page has that node's own stores, which the fence loses (`stopped-mount-sends-no-lost-store`). We first left that open, to spare the mount. It is not the kernel's alone, since any end of the write-back takes the page away.
+
+| Option | Outcome |
+|---|---|
+| Hold up reads with fanotify's `FAN_ACCESS_PERM` | It works on 7.3, tried on tmpfs: a mark on the file is masked by an ignoring mark on the filesystem, and `FAN_MARK_FLUSH` lifts that with no path and so no request. But a descriptor that was opened before the filesystem's mark never waits, so that mark must always be there. And with it a running program could be opened for writing, with no `ETXTBSY`. |
+| The guard answers the write-backs, and keeps the other requests for the mount | Not built. The mount would live. But it cannot answer a write-back that the mount has read, or one that a truncation holds back, so it needs the kill too. It is the next step if kills are seen. |
+| Cap the dirty pages by `max_bytes` in `/sys/class/bdi` | Not tried. It needs Linux 6.2, does nothing for one page, and would write a busy map back without end. |
+| **Kill a mount for which a notice still sleeps on a writable map** | An error where there was a wrong answer. A node that is paused for a lease with a dirty SQLite index no longer rejoins. The guard cannot tell a page that is loading from a dirty one, so that counts too. A synced map does not (`long-pause-spares-a-mount-whose-stores-are-synced`). |
+
+The kill is asked for only from Linux 6.6, which the mount knows by its maps of direct files. Linux 6.5, and vendors' kernels with its splice code, were not looked into.
+
+We had guessed that the dropping after a kill was quick. It was timed by `mincore`, one run each, on three cores that other work kept busy:
+
+| The guard | About 12,000 dirty pages | About 21,000 |
+|---|---|---|
+| Went on cutting ranges after the kill | 8.6 and 9.5 s | 12.5 s |
+| Cuts none after the kill | 1.0 and 0.5 s | 1.1 and 0.5 s |
+| Does not cut the range of a writable map at all | 0.5 s, with 9 threads | 0.4 s |
+
+The goroutine that fails the requests had queued behind thousands that each started a thread. The last row is the cheapest, but leaves maps to the kill alone, and that comes too late for a delegation that has already lapsed, or a very short lease.
+So we first took the second row alone. Then `short-pause-spares-a-mount-with-many-stores` failed once on busy cores: the mount was woken a second before its kill, and did not show in time that it ran, probably because guards were starting threads.
+**The guard now does both:** it leaves a range whole if the delegation is exclusive and the kill would come in time, and cuts none after a kill. Dirty pages then cost it one thread for each file.
+Stores to 60,000 and to 200,000 pages left only 20,000 to 25,000 dirty, since the kernel limits a FUSE mount's share.
+
+`many-maps-outlast-a-short-outage` then lost its mount once on starved cores. We did not see its log, but found two faults by reading: the mount showed that it ran only between passes over all its files, and a file that was overdue could have it killed after 0.4 s of silence.
+It now shows that from a goroutine of its own, and is killed only after over 2 s of silence.
+
+The kill now comes early enough for that work: a tenth of the lease, or 50 µs for each page that may be dirty (`stopped-mount-maps-no-lost-stores` and `stopped-mount-shows-nothing-of-a-large-map`). **That is a margin, and no proof,** as the half of a delegation's time is for clean pages.
+It is 5 s at most with the default lease, which is about 1 GiB of dirty pages at the rate above. No machine here could hold that many. Its price is that a pause of 5 to 9 s can cost stores which used to outlast it.
 
 ## Cost
 
@@ -45,7 +79,3 @@ A third process would only move the question. A guard in another cgroup would ou
 
 **An aborted connection.** In 6.1 and 6.12 `fuse_dev_do_write` calls `fuse_notify` before it looks at `connected`, so the guard's notices work after `umount -f`. On 7.3 the same write gives `EINVAL`, as strace shows, and `fuse_abort_conn` drops no page.
 Nothing tells the mount of an abort before it has happened: `fuse_umount_begin` makes no request first. `aborted-mount-maps-no-old-input` shows it.
-
-**A dirty page.** The notice unmaps and locks it, and `fuse_launder_folio` then waits for the answer to its write-back. A fault waits for that lock: `next_uptodate_folio` skips a locked page, and `filemap_fault` locks it.
-But `filemap_get_pages` takes a page that is up to date without its lock, so `filemap_splice_read` gives it. In 6.1 a splice first asks for the attributes that the notice has voided, and in 6.12.124 `fuse_splice_read` reads a direct file by request. 7.3 does neither.
-The page has that node's own stores, which the fence loses (`stopped-mount-sends-no-lost-store`). An error does exist here: the guard could kill every stopped mount that has a dirty page. A paused node with one open SQLite database could then never rejoin, so this one is a choice.

@@ -47,6 +47,7 @@ func run(s *sweeper) {
 	unserved, ended, rung := make(chan struct{}), make(chan struct{}), make(chan struct{}, 1)
 	go func() {
 		_, _ = io.Copy(io.Discard, os.NewFile(servingFD, "serving"))
+		s.ended.Store(true)
 		close(unserved)
 		failRequests()
 	}()
@@ -112,5 +113,5 @@ func send(code int32, unique uint64, body ...uint64) {
 
 func killMount() {
 	_ = unix.PidfdSendSignal(mountFD, unix.SIGKILL, nil, 0) // fails only if it has ended
-	go fmt.Fprintf(os.Stderr, "%s: killed the mount, which had stopped while thousands of pages waited for it, so that the rest could not be dropped in time\n", processName)
+	go fmt.Fprintf(os.Stderr, "%s: killed the mount, which had stopped for nearly a lease while mapped pages waited for it, so that they could not be dropped in time\n", processName)
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,7 +16,8 @@ const (
 	parts     = 16
 	// maxNotices bounds those that are under way, since each takes a thread.
 	maxNotices = 8192
-	// If parts are still without a notice after patience, and many notices sleep, the mount is killed at the end of its lease. That frees every page.
+	// If parts are still without a notice after patience, and many notices sleep, the mount is killed, at the last moment that leaves time for the pages before its lease ends.
+	// So it is if one still sleeps on pages that are Exposed. That frees every page.
 	patience = 2 * time.Second
 )
 
@@ -43,12 +45,19 @@ type sweeper struct {
 	invalidate func(node uint64, pages span)
 	kill       func()
 
+	// ended says that the mount has, so that no notice sleeps for long. To start threads for more parts would only hold up failRequests.
+	ended   atomic.Bool
 	running sync.WaitGroup
 	notices chan struct{} // holds a value for each that is under way
 }
 
 func newSweeper(table *shared, invalidate func(uint64, span), kill func()) *sweeper {
-	return &sweeper{table: table, invalidate: invalidate, kill: sync.OnceFunc(kill), notices: make(chan struct{}, maxNotices)}
+	s := &sweeper{table: table, invalidate: invalidate, notices: make(chan struct{}, maxNotices)}
+	s.kill = sync.OnceFunc(func() {
+		s.ended.Store(true)
+		kill()
+	})
+	return s
 }
 
 // resume makes due again what an earlier guard has left half done.
@@ -81,7 +90,7 @@ func (s *sweeper) take(r *row, due int64) {
 	node := r.node.Load()
 	switch pages := due&1 != 0; {
 	case pages && r.due.CompareAndSwap(due, takingPages):
-		s.running.Go(func() { (&sweep{s, r, node, time.Now()}).drop(everyPage) })
+		s.running.Go((&sweep{sweeper: s, row: r, node: node, began: time.Now()}).run)
 	case !pages && r.due.CompareAndSwap(due, takingACLs):
 		s.invalidate(node, span{})
 		r.due.CompareAndSwap(takingACLs, idle)
@@ -94,18 +103,50 @@ type sweep struct {
 	row   *row
 	node  uint64
 	began time.Time
+	// whole says that a kill would come in time for all the pages, so their range need not be cut.
+	whole bool
 }
 
 // isOverdue is false once the mount has shown that it runs.
 func (s *sweep) isOverdue() bool { return s.row.due.Load() == takingPages }
 
+// mayKill is false for a mount that has run within the patience, though it may have yet to renew this file's time.
+func (s *sweep) mayKill() bool {
+	return time.Since(s.began) > patience && now() > max(s.table.mortal.Load(), s.table.spared.Load()+int64(patience))
+}
+
+func (s *sweep) run() {
+	dropped := make(chan struct{})
+	defer close(dropped)
+	pages := Pages(s.row.pages.Load())
+	s.whole = pages == Exclusive && now()+int64(patience) < s.table.mortal.Load()
+	if pages != Harmless {
+		s.running.Go(func() { s.killUnless(dropped) })
+	}
+	s.drop(everyPage)
+}
+
+func (s *sweep) killUnless(dropped <-chan struct{}) {
+	for s.isOverdue() {
+		if s.mayKill() {
+			s.kill()
+			return
+		}
+		select {
+		case <-dropped:
+			return
+		case <-time.After(lookPause):
+		}
+	}
+}
+
 // drop returns once the span's own notice has.
 func (s *sweep) drop(pages span) {
-	if !s.admit() {
+	if !s.admit(pages) {
 		return
 	}
 	defer func() { <-s.notices }()
-	if pages.to-pages.from > 1 {
+	if pages.to-pages.from > 1 && !s.whole {
 		s.running.Add(1)
 		slow := time.AfterFunc(slowAfter, func() {
 			defer s.running.Done()
@@ -123,9 +164,9 @@ func (s *sweep) drop(pages span) {
 }
 
 // admit waits for a place among the notices, and reports false if none is needed any more.
-func (s *sweep) admit() bool {
-	for s.isOverdue() {
-		if time.Since(s.began) > patience && len(s.notices) > cap(s.notices)/8 && now() > s.table.mortal.Load() {
+func (s *sweep) admit(pages span) bool {
+	for s.isOverdue() && (pages == everyPage || !s.ended.Load()) {
+		if len(s.notices) > cap(s.notices)/8 && s.mayKill() {
 			s.kill()
 		}
 		select {

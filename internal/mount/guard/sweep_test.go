@@ -78,9 +78,9 @@ func TestOnlyWhatIsDueIsTakenAndOnlyAnEarlierTimeWakesTheGuard(t *testing.T) {
 		}
 	}
 	expect(0, 0, 1, 0)
-	table.KeepPages(file, at(5))
+	table.KeepPages(file, Harmless, at(5))
 	expect(1, 0, 1, 1)
-	table.KeepPages(file, at(9))
+	table.KeepPages(file, Harmless, at(9))
 	table.KeepACLs(dir, at(6))
 	expect(5, 0, 1, 1)
 	expect(6, 1, 1, 1)
@@ -119,7 +119,7 @@ func TestPagesBeyondLockedOnesAreDropped(t *testing.T) {
 			}
 		}
 		table, s, k, _ := newPair(t, pages)
-		table.KeepPages(file, at(0))
+		table.KeepPages(file, Harmless, at(0))
 		s.look(never)
 		time.Sleep(time.Minute)
 		synctest.Wait()
@@ -142,16 +142,84 @@ func TestAMountIsKilledOnlyIfNoNoticeIsLeftAndItStillDoesNotRun(t *testing.T) {
 			}
 			table, s, k, _ := newPair(t, pages)
 			s.notices = make(chan struct{}, 50)
-			table.KeepPages(file, at(0))
+			table.KeepPages(file, Harmless, at(0))
 			s.look(never)
 			if time.Sleep(patience / 2); wakes {
-				table.KeepPages(file, at(9))
+				table.KeepPages(file, Harmless, at(9))
 				time.Sleep(time.Minute)
 				close(k.unlocked)
 			}
 			if s.running.Wait(); k.killed == wakes || len(k.locked) > 0 {
 				t.Errorf("woke: %v, killed: %v, and %d pages are left", wakes, k.killed, len(k.locked))
 			}
+		})
+	}
+}
+
+func TestAMountIsKilledForOneLockedPageOnlyIfThatIsExposedAndItsTimeIsUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		pages                         Pages
+		locked, spared, wakes, killed bool
+	}{
+		"exposed":              {pages: Exposed, locked: true, killed: true},
+		"exclusive":            {pages: Exclusive, locked: true, killed: true},
+		"harmless":             {pages: Harmless, locked: true},
+		"dropped at once":      {pages: Exposed},
+		"its lease lasts":      {pages: Exposed, locked: true, spared: true},
+		"the mount runs again": {pages: Exposed, locked: true, wakes: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				table, s, k, _ := newPair(t, map[uint64]bool{0: c.locked})
+				if table.KeepPages(file, c.pages, at(0)); c.spared {
+					table.shared.mortal.Store(never)
+				}
+				s.look(never)
+				if time.Sleep(patience / 2); c.wakes {
+					table.KeepPages(file, c.pages, at(9))
+				}
+				time.Sleep(time.Minute)
+				synctest.Wait()
+				if k.killed != c.killed {
+					t.Errorf("killed: %v", k.killed)
+				}
+				if table.RemovePages(file); !k.killed {
+					close(k.unlocked)
+				}
+				s.running.Wait()
+			})
+		})
+	}
+}
+
+func TestARangeIsCutUnlessTheMountHasEndedOrItsKillWouldComeInTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		pages      Pages
+		mortal     int64
+		ended, cut bool
+	}{
+		"ended":               {pages: Harmless, ended: true},
+		"exclusive":           {pages: Exclusive, mortal: never},
+		"exclusive, but late": {pages: Exclusive, cut: true},
+		"lapsed":              {pages: Exposed, mortal: never, cut: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				table, s, k, _ := newPair(t, map[uint64]bool{0: true, 1: false})
+				table.KeepPages(file, c.pages, at(0))
+				table.shared.mortal.Store(c.mortal)
+				s.ended.Store(c.ended)
+				s.look(never)
+				time.Sleep(patience / 2)
+				synctest.Wait()
+				if cut := len(s.notices) > 1; cut != c.cut {
+					t.Errorf("%d notices sleep", len(s.notices))
+				}
+				close(k.unlocked)
+				if s.running.Wait(); len(k.locked) > 0 {
+					t.Errorf("%d pages are left", len(k.locked))
+				}
+			})
 		})
 	}
 }

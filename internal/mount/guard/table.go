@@ -31,6 +31,8 @@ type row struct {
 	// due is a time, whose lowest bit says that pages are meant too, or one of the values below.
 	// The guard changes it only by compare-and-swap, so a new time from the mount always holds.
 	due atomic.Int64
+	// pages has a Pages, and is set before due.
+	pages atomic.Uint32
 }
 
 const (
@@ -87,11 +89,27 @@ type kept struct {
 	pages bool
 }
 
+// Pages says what can be done with a file's pages while a notice sleeps on them.
+type Pages uint32
+
+const (
+	// Harmless ones cannot be used.
+	Harmless Pages = iota
+	// Exposed ones may be dirty, and a splice reads such a page without its lock. Only the end of its write-back takes it away.
+	Exposed
+	// Exclusive ones are Exposed, and no other node can change their file while the lease lasts.
+	Exclusive
+)
+
 // KeepPages must come before the kernel gets a file's pages. They go at that time, unless it is called again.
-func (t *Table) KeepPages(node uint64, until time.Time) { t.keep(kept{node, true}, dueAt(until)|1) }
+func (t *Table) KeepPages(node uint64, pages Pages, until time.Time) {
+	t.keep(kept{node, true}, pages, dueAt(until)|1)
+}
 
 // KeepACLs is the same for a node's ACLs, or its lack of them.
-func (t *Table) KeepACLs(node uint64, until time.Time) { t.keep(kept{node, false}, dueAt(until)&^1) }
+func (t *Table) KeepACLs(node uint64, until time.Time) {
+	t.keep(kept{node, false}, Harmless, dueAt(until)&^1)
+}
 
 // Spare says that the mount runs. No pages are taken before the first time, and it is killed before neither.
 func (t *Table) Spare(pages, process time.Time) {
@@ -109,13 +127,14 @@ func (s *shared) when(due int64) int64 {
 
 func dueAt(t time.Time) int64 { return max(origin.monotonic+int64(t.Sub(origin.time)), 2) }
 
-func (t *Table) keep(k kept, due int64) {
+func (t *Table) keep(k kept, pages Pages, due int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r := t.rowOf[k]
 	if r == nil {
 		r = t.add(k)
 	}
+	r.pages.Store(uint32(pages))
 	r.due.Store(due)
 	if t.shared.when(due) < t.shared.wakes.Load() {
 		t.shared.wakes.Store(0)

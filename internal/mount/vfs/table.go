@@ -56,8 +56,8 @@ import (
 
 // A Kernel is all that the rules ever do to the kernel.
 type Kernel interface {
-	// NotePages comes before it may get a page of the file, and once it has none that anybody can use. It never waits.
-	NotePages(inode paddock.Inode, has bool)
+	// NotePages comes before it may get a page of the file, and once it has none that anybody can use. Storable says that they may become dirty. It never waits.
+	NotePages(inode paddock.Inode, has, storable bool)
 	// Expire makes it ask again for the attributes, and ignore the replies to stats and look-ups that are under way. It never waits.
 	Expire(paddock.Inode)
 	// Raise returns once the size is no less than this, and changes no byte. It goes on to lock the last page, and reports false if it cannot be done.
@@ -194,6 +194,9 @@ func (t *Table) UseAll() (files []*File) {
 
 // HasStorableMaps reports whether any memory map on the mount could be stored to.
 func (t *Table) HasStorableMaps() bool { return t.storable.Load() > 0 }
+
+// StorablePages returns how many pages may be dirty, at most.
+func (t *Table) StorablePages() int64 { return t.tracked.Load() }
 
 // SharesMemory reports whether a program here may be told something through a map, or tell it.
 func (t *Table) SharesMemory() bool { return t.HasStorableMaps() || t.showStores.Load() > 0 }

@@ -101,7 +101,7 @@ type world struct {
 	writers   int
 }
 
-func (w *world) NotePages(paddock.Inode, bool) {}
+func (w *world) NotePages(paddock.Inode, bool, bool) {}
 
 func (w *world) with(do func()) {
 	w.mu.Lock()
