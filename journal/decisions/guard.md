@@ -56,6 +56,8 @@ Stores to 60,000 and to 200,000 pages left only 20,000 to 25,000 dirty, since th
 
 `many-maps-outlast-a-short-outage` then lost its mount once on starved cores. We did not see its log, but found two faults by reading: the mount showed that it ran only between passes over all its files, and a file that was overdue could have it killed after 0.4 s of silence.
 It now shows that from a goroutine of its own, and is killed only after over 2 s of silence.
+**That did not cure it.** On three busy cores the mount died in two more runs, and the log of one shows the guard's kill. It died in one run of the program from before this kill too, whose log was not kept.
+A mount that recalls 8,000 maps at once probably leaves that goroutine waiting behind thousands of others. The case was not run on a quiet machine.
 
 The kill now comes early enough for that work: a tenth of the lease, or 50 µs for each page that may be dirty (`stopped-mount-maps-no-lost-stores` and `stopped-mount-shows-nothing-of-a-large-map`). **That is a margin, and no proof,** as the half of a delegation's time is for clean pages.
 It is 5 s at most with the default lease, which is about 1 GiB of dirty pages at the rate above. No machine here could hold that many. Its price is that a pause of 5 to 9 s can cost stores which used to outlast it.
