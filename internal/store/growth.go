@@ -38,14 +38,13 @@ func unheardServer(r *roster.Roster, status *Status) string {
 // grown returns the next roster if partitions are due more replicas, and otherwise r. More must not fill a disk, nor make a failure domain vital.
 // If they are due more than it gives them, it says why.
 func (s *Store) grown(r *roster.Roster, status *Status) (_ *roster.Roster, heldUp string) {
-	growths := r.Growths()
-	if !s.config.ReplicasGrow || len(growths) == 0 {
+	if !s.config.ReplicasGrow || !r.CanGrow() {
 		return r, ""
 	}
 	if why := cmp.Or(unfitServer(status), unheardServer(r, status)); why != "" {
 		return r, why
 	}
-	for _, next := range growths {
+	for next := range r.Growths() {
 		next = s.separated(next)
 		if name := status.OverfilledBy(next); name != "" {
 			heldUp = name + " lacks room for twice the metadata that it would be given"

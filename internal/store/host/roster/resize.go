@@ -2,19 +2,28 @@ package roster
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 )
 
 // Replicas returns how many servers each partition belongs on.
 func (r *Roster) Replicas() int { return len(r.Placement[0]) }
 
-// Growths returns each next roster that would outlast the loss of more servers than r. The first outlasts any minority of the active ones.
-func (r *Roster) Growths() (rosters []*Roster) {
-	active := r.active()
-	for replicas := (len(active)-1)/2*2 + 1; replicas > r.Replicas(); replicas -= 2 {
-		rosters = append(rosters, r.grownTo(replicas, active))
+// CanGrow reports whether more replicas would outlast the loss of more servers.
+func (r *Roster) CanGrow() bool { return r.mostReplicas() > r.Replicas() }
+
+func (r *Roster) mostReplicas() int { return (len(r.active())-1)/2*2 + 1 }
+
+// Growths yields each next roster that would outlast the loss of more servers than r. The first outlasts any minority of the active ones.
+// With many servers each is dear to work out.
+func (r *Roster) Growths() iter.Seq[*Roster] {
+	return func(yield func(*Roster) bool) {
+		for replicas := r.mostReplicas(); replicas > r.Replicas(); replicas -= 2 {
+			if !yield(r.grownTo(replicas, r.active())) {
+				return
+			}
+		}
 	}
-	return rosters
 }
 
 func (r *Roster) grownTo(replicas int, active []ServerID) *Roster {
