@@ -190,8 +190,19 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 	unapplied := l.unapplied(reply.Read, reply.Read.At)
 	l.mu.RUnlock()
 	reply.Pairs, reply.Read.To, err = l.loadRows(kv.Range{From: request.From, To: request.To}, request.Limit, request.KeysOnly)
-	reply.Pairs = overlay(reply.Pairs, unapplied, kv.Range{From: request.From, To: reply.Read.To})
+	reply.Pairs = overlay(reply.Pairs, append(unapplied, l.advance(&reply.Read)...), kv.Range{From: request.From, To: reply.Read.To})
 	return reply, err
+}
+
+// advance moves a scan on to the present, and returns the writes that it must take in for that.
+// Otherwise a scan that takes longer than the time between two writes to its range would always lose, and then claim the range.
+func (l *leader) advance(scan *read) (missed []change) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if now := l.term.Committed(); scan.At >= l.window.floor {
+		missed, scan.At = l.window.between(*scan, now), now
+	}
+	return missed
 }
 
 // validate is for a transaction that changes nothing. Writes that nobody can have
