@@ -25,9 +25,10 @@ type leader struct {
 	// stays has the *pass, by passID, of each part that is in the gate between two attempts.
 	stays sync.Map
 
-	// Reads share mu. What every transaction does with it held exclusively goes through steps.
+	// What every change does with mu held goes through steps. Reads do not share it: a batch of steps would
+	// then wait until each reader that the last batch had held up has been given a processor.
 	steps  combiner
-	mu     sync.RWMutex
+	mu     sync.Mutex
 	over   bool // the term has ended, and tasks takes no more
 	window window
 	locks  lockTable
@@ -86,7 +87,7 @@ type obstacle struct {
 }
 
 // obstacleTo checks a part against the locks, and its reads against the writes up to through.
-// It needs the mutex, which may be shared if the part has no changes.
+// It needs the mutex.
 func (l *leader) obstacleTo(p *part, through host.Seq, place ticket, preparing bool) (_ obstacle, blocked bool) {
 	if len(p.Reads) > 0 && p.Term != l.term.Number {
 		return obstacle{}, true

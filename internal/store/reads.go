@@ -21,14 +21,14 @@ const (
 	scanBytes = 2 << 20
 )
 
-// lockToRead shares the leader's mutex, once it has waited for whatever is now
+// lockToRead takes the leader's mutex, once it has waited for whatever is now
 // sure to spoil a read of the span. It does not wait for what comes meanwhile:
 // validation catches that, and a ticket's claim keeps it away.
 func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error {
 	if place != (ticket{}) {
 		l.steps.do(ctx, func() { l.claim(place, span, claimed) })
 	}
-	l.mu.RLock()
+	l.mu.Lock()
 	overdue := l.overdueWriter(span)
 	if l.locks.isEmpty() && place == (ticket{}) && overdue == 0 {
 		return nil
@@ -49,13 +49,13 @@ func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error 
 	if len(waits) == 0 {
 		return nil
 	}
-	l.mu.RUnlock()
+	l.mu.Unlock()
 	for _, o := range waits {
 		if err := l.outwait(ctx, o); err != nil {
 			return err
 		}
 	}
-	l.mu.RLock()
+	l.mu.Lock()
 	return nil
 }
 
@@ -99,7 +99,7 @@ func (l *leader) get(ctx context.Context, k kv.Key, place ticket) (value []byte,
 			v = version{value: earlier[len(earlier)-1].Value}
 		}
 	}
-	l.mu.RUnlock()
+	l.mu.Unlock()
 	if fading {
 		l.steps.post(func() { l.window.keep(k) })
 	}
@@ -188,7 +188,7 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 	}
 	reply.Read.At = l.term.Committed()
 	unapplied := l.unapplied(reply.Read, reply.Read.At)
-	l.mu.RUnlock()
+	l.mu.Unlock()
 	reply.Pairs, reply.Read.To, err = l.loadRows(kv.Range{From: request.From, To: request.To}, request.Limit, request.KeysOnly)
 	reply.Pairs = overlay(reply.Pairs, append(unapplied, l.advance(&reply.Read)...), kv.Range{From: request.From, To: reply.Read.To})
 	return reply, err
@@ -197,8 +197,8 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 // advance moves a scan on to the present, and returns the writes that it must take in for that.
 // Otherwise a scan that takes longer than the time between two writes to its range would always lose, and then claim the range.
 func (l *leader) advance(scan *read) (missed []change) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if now := l.term.Committed(); scan.At >= l.window.floor {
 		missed, scan.At = l.window.between(*scan, now), now
 	}
@@ -209,10 +209,10 @@ func (l *leader) advance(scan *read) (missed []change) {
 // seen yet do not trouble it, because it can be ordered before them.
 // Its reads have waited for those that were past their deadline.
 func (l *leader) validate(ctx context.Context, p *part) error {
-	l.mu.RLock()
+	l.mu.Lock()
 	reads := part{Term: p.Term, Reads: p.Reads}
 	o, blocked := l.obstacleTo(&reads, l.term.Committed(), ticket{}, false)
-	l.mu.RUnlock()
+	l.mu.Unlock()
 	if blocked {
 		return l.lose(ctx, o)
 	}

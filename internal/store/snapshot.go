@@ -98,7 +98,7 @@ func (l *leader) trySnapshot(ctx context.Context, spans []kv.Range, place ticket
 		if err := l.lockToRead(ctx, read{From: span.From, To: span.To}, place); err != nil {
 			return nil, err
 		}
-		l.mu.RUnlock()
+		l.mu.Unlock()
 	}
 	e := l.beginExposure(ctx, spans, place)
 	if e == nil {
