@@ -53,6 +53,37 @@ func TestScansAndSnapshotsSeeWhatIsConfirmedButNotYetApplied(t *testing.T) {
 	})
 }
 
+func TestAScanTakesInTheWritesThatCameMeanwhileIfTheWindowHasThemAll(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		c.put(key(0, "b"), "old")
+		l := c.leader(0).store().leader(0)
+		scan := read{From: key(0, "a"), To: key(0, "d"), At: l.term.Committed()}
+		loses := func() bool {
+			return l.validate(t.Context(), &part{Term: l.term.Number, Reads: []read{scan}}) == errConflict
+		}
+		c.update(0, func(tx kv.Tx) error {
+			tx.Delete(key(0, "b"))
+			tx.Put(key(0, "c"), []byte("new"))
+			tx.Put(key(0, "d"), []byte("beyond"))
+			return nil
+		})
+		if !loses() {
+			t.Fatal("a scan that missed a write was valid")
+		}
+		pairs := overlay([]pair{{key(0, "b"), []byte("old")}}, l.advance(&scan), kv.Range{From: scan.From, To: scan.To})
+		if len(pairs) != 1 || pairs[0].Key != key(0, "c") || loses() {
+			t.Errorf("the scan has %q, and loses: %v", pairs, loses())
+		}
+		c.put(key(0, "a"), "forgotten")
+		fill(c, 0, 1<<20)
+		if missed := l.advance(&scan); missed != nil || !loses() {
+			t.Errorf("a scan that is older than the window took in %v, and loses: %v", missed, loses())
+		}
+	})
+}
+
 func TestAReadSeesAnUnappliedWriteBehindAnUncommittedOne(t *testing.T) {
 	t.Parallel()
 	simulate(t, 1, 1, func(t *testing.T, c *cluster) {
