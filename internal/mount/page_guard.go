@@ -73,6 +73,12 @@ func (fs *filesystem) renewPages(ctx context.Context) {
 				fs.showLife()
 			}
 		}()
+		// Even showLife can wait for seconds, for locks that thousands of write-backs want. The beat takes none.
+		go func() {
+			for wait.For(busy, guardGrace/4) {
+				fs.device.Guard.Beat()
+			}
+		}()
 		for wait.For(ctx, renewPause) && fs.keepAllPages() {
 		}
 		rest()

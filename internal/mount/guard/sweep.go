@@ -112,7 +112,7 @@ func (s *sweep) isOverdue() bool { return s.row.due.Load() == takingPages }
 
 // mayKill is false for a mount that has run within the patience, though it may have yet to renew this file's time.
 func (s *sweep) mayKill() bool {
-	return time.Since(s.began) > patience && now() > max(s.table.mortal.Load(), s.table.spared.Load()+int64(patience))
+	return time.Since(s.began) > patience && now() > max(s.table.mortal.Load(), max(s.table.spared.Load(), s.table.beat.Load())+int64(patience))
 }
 
 func (s *sweep) run() {

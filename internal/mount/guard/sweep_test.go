@@ -158,14 +158,15 @@ func TestAMountIsKilledOnlyIfNoNoticeIsLeftAndItStillDoesNotRun(t *testing.T) {
 
 func TestAMountIsKilledForOneLockedPageOnlyIfThatIsExposedAndItsTimeIsUp(t *testing.T) {
 	for name, c := range map[string]struct {
-		pages                         Pages
-		locked, spared, wakes, killed bool
+		pages                                Pages
+		locked, spared, beats, wakes, killed bool
 	}{
 		"exposed":              {pages: Exposed, locked: true, killed: true},
 		"exclusive":            {pages: Exclusive, locked: true, killed: true},
 		"harmless":             {pages: Harmless, locked: true},
 		"dropped at once":      {pages: Exposed},
 		"its lease lasts":      {pages: Exposed, locked: true, spared: true},
+		"the mount beats":      {pages: Exposed, locked: true, beats: true},
 		"the mount runs again": {pages: Exposed, locked: true, wakes: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -173,6 +174,9 @@ func TestAMountIsKilledForOneLockedPageOnlyIfThatIsExposedAndItsTimeIsUp(t *test
 				table, s, k, _ := newPair(t, map[uint64]bool{0: c.locked})
 				if table.KeepPages(file, c.pages, at(0)); c.spared {
 					table.shared.mortal.Store(never)
+				}
+				if c.beats {
+					table.shared.beat.Store(now() + int64(time.Hour)) // the guard's clock is not the test's
 				}
 				s.look(never)
 				if time.Sleep(patience / 2); c.wakes {

@@ -22,8 +22,10 @@ type shared struct {
 	wakes atomic.Int64
 	// No page is due before spared, and the mount is not killed before mortal.
 	spared, mortal atomic.Int64
-	used           atomic.Int64
-	rows           [maxRows]row
+	// beat is when the mount's process last showed that it runs.
+	beat atomic.Int64
+	used atomic.Int64
+	rows [maxRows]row
 }
 
 type row struct {
@@ -116,6 +118,9 @@ func (t *Table) Spare(pages, process time.Time) {
 	t.shared.mortal.Store(max(dueAt(pages), dueAt(process)))
 	t.shared.spared.Store(dueAt(pages))
 }
+
+// Beat says only that the process runs, however far behind it is with its work. It is not killed while it does.
+func (t *Table) Beat() { t.shared.beat.Store(now()) }
 
 // when returns the time at which a row with that value is to be taken.
 func (s *shared) when(due int64) int64 {
