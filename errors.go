@@ -35,6 +35,8 @@ const (
 	ErrNeedGroups
 	// ErrOffline means that the checker has closed the filesystem to mounts.
 	ErrOffline
+	// ErrNotServed means that the server has no such method, or not yet. It is a kind of ErrBusy.
+	ErrNotServed
 )
 
 var codeText = map[Code]string{
@@ -49,6 +51,7 @@ var codeText = map[Code]string{
 	ErrVersion:     "incompatible version",
 	ErrNeedGroups:  "supplementary groups needed",
 	ErrOffline:     "filesystem is being checked",
+	ErrNotServed:   "not served here yet",
 }
 
 func (c Code) Error() string {
@@ -57,6 +60,9 @@ func (c Code) Error() string {
 	}
 	return "unknown failure"
 }
+
+// Is lets ErrNotServed count as ErrBusy.
+func (c Code) Is(target error) bool { return c == ErrNotServed && target == ErrBusy }
 
 // Transient reports whether the same call is worth retrying unasked, soon or on another server.
 func Transient(err error) bool {

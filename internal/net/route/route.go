@@ -182,7 +182,7 @@ func (r *Router) IsOurs(ctx context.Context, server *wire.Client) (bool, error) 
 		return true, nil
 	}
 	m, err := GetMap.Call(ctx, server, &wire.Empty{})
-	if errors.Is(err, paddock.ErrBusy) {
+	if errors.Is(err, paddock.ErrNotServed) {
 		return false, nil // a block server has the address now: a metadata server serves its map from its first connection
 	}
 	if err == nil && !r.believes(server.Addr(), m) {

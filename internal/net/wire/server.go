@@ -37,7 +37,7 @@ type method struct {
 	rationed bool
 }
 
-// A Server answers calls. Methods may be added while it runs; until then their callers are told ErrBusy.
+// A Server answers calls. Methods may be added while it runs; until then their callers are told ErrNotServed.
 type Server struct {
 	network Network
 	// Observe, if set before Serve, is told of every finished call.
@@ -212,7 +212,7 @@ func (s *Server) run(ctx context.Context, peer Peer, id uint16, body payload) (_
 	defer body.buffer.Free()
 	m, ok := (*s.methods.Load())[id]
 	if !ok {
-		return nil, fmt.Errorf("method %d is not served here yet: %w", id, paddock.ErrBusy)
+		return nil, fmt.Errorf("method %d is %w", id, paddock.ErrNotServed)
 	}
 	if s.Observe != nil {
 		defer func(start time.Time) { s.Observe(m.Name, peer, time.Since(start), err) }(time.Now())

@@ -85,7 +85,8 @@ func (b *Bystander) Greet(ctx context.Context, server *wire.Client) error {
 		return err
 	}
 	_, err := b.confront(ctx, server, seen)
-	if errors.Is(err, paddock.ErrBusy) {
+	// After any other refusal the connection must end, or it would serve unjudged once the server admits callers.
+	if errors.Is(err, paddock.ErrNotServed) {
 		return nil // a block server has a founder's address now
 	}
 	return err

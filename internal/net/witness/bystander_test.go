@@ -61,3 +61,27 @@ func TestABystanderMayCallABlockServerWhereAMetadataServerWas(t *testing.T) {
 		}
 	})
 }
+
+func TestAServerThatRefusesCallersForNowIsNotTakenForABlockServer(t *testing.T) {
+	for _, addr := range []string{"meta1", "added"} { // only the second is asked for its map first
+		synctest.Test(t, func(t *testing.T) {
+			network := simnet.New()
+			node := network.Node(addr, paddock.RoleServer)
+			server := wire.NewServer(node)
+			route.GetMap.Handle(server, func(context.Context, *wire.Empty) (*route.Map, error) { return nil, paddock.ErrBusy })
+			Confront.Handle(server, func(context.Context, *Sighting) (*Verdict, error) { return nil, paddock.ErrBusy })
+			listener, _ := node.Listen(addr)
+			go server.Serve(t.Context(), listener)
+
+			pool := wire.NewPool(network.Node("mount1", paddock.RoleMount))
+			defer pool.Close()
+			router := route.New(pool, []string{"meta1"})
+			router.Learn(&route.Map{Site: []string{"meta1"}, Servers: []string{"meta1", "added"}})
+			b := NewBystander(router, func() {})
+			b.note(Sighting{Marks: Recorded{"meta1": {1, 7}}})
+			if err := b.Greet(t.Context(), pool.To(addr)); !errors.Is(err, paddock.ErrBusy) {
+				t.Errorf("the greeting of %s gave %v", addr, err)
+			}
+		})
+	}
+}
