@@ -29,6 +29,14 @@ The build was `42f4290`. It still kept inputs in the kernel's pages and ran its 
 
 The steps of `0d7faa3` flat out are those of its second run. Paddock's run at 1,500 came just after its bulk load, while Pebble was still compacting, which took a quarter of a server's profile a minute later. That of `0d7faa3` came four minutes after its load.
 
+| | Paddock, `42f4290` | `0d7faa3` | MooseFS |
+|---|---|---|---|
+| At 1,500 files/s: median; slowest 1%, ms | 61; 136 | 95; 199 | 103; void |
+| 110 cold job starts at once: slowest 1%, s | 1.4 | 2.5 | void |
+| One directory, 4 KiB in each file, files/s | 3,910 | 4,113 | 3,400 |
+
+During MooseFS's runs the host stole 70% of one render node's time, which voids its tails and lowers its rates.
+
 ## What it showed
 
 1. **A commit takes 9 ms at a quarter of the farm's share,** where one round trip is 2.3. The stages were admission 0.6, proposal 1.1, log 1.5, peers 5.5 and reply 0.3. Four of five voters must answer, so the leader waits for the third of four peers. Flat out, the peers took 10 ms.

@@ -32,3 +32,49 @@ A first run was void: its inputs were made 9 s late, and the other copies counte
 3. **A quarter of the busiest leader's transactions lost a conflict,** though creates in one directory should have none.
 4. **A `mkdir` took 243 ms and an `rmdir` 378,** flat out, and one leader served 11,000 polls a second. Each recalls a shared parent's times from hundreds of mounts, and waits for the slowest.
 5. **A paused mount barely shows** among 800. We had expected its 4 s to decide the slowest 1%.
+
+## The whole
+
+[docs/scale.md](../../docs/scale.md) has the results and the builds. The machines cost 907 core-hours. Those that we kept had lost at most 6.3% of their time in the test (metadata), 7.1% (blocks) and 9.8% (renders).
+**The test predicted little.** One that had lost 5% then lost 67% during the bulk load, which took 309 s.
+
+### Where the time goes
+
+This is the main job at full size, at 10,000 files a second, which is a quarter of the target's rate. [The whole report](whole-farm/main-report.md) has every call.
+
+| | Measured | The limit, and how it was counted |
+|---|---|---|
+| **How long it took** | 6.0 million files in 600 s, on a fixed schedule. Flat out, 14,221 a second. | About 14,500 a second for this design: the busiest leader used 5.5 of its 8 cores at 10,000. About 41,000 for the hardware: 640 cores of render nodes, at the 15.4 ms that a file cost them flat out. |
+| **One small file** | Median 58 ms; slowest 1% 1,068 ms | About 21 ms: seven round trips in turn, which took 18.4 ms to servers that do nothing, and 3.5 syncs of 0.8 ms. The slowest 1% of those seven took 61 ms. Two later samples gave 47 and 209 ms, and 32 and 105. |
+| **Its phases,** mean ms | Behind schedule 21.4; inputs 13.1; directory 11.7; create 30.4; write 0.4; close 27.8; rename 15.9 | In round trips: 0; 1; 1; 2; 0; 3; 1, over all files. That is eight, since the inputs are not always cached. |
+| **Render nodes:** half; 90%; the last | Mounted after 0.8; 0.9; 1.6 s. Finished 1.0; 1.4; 2.1 s after the schedule, audit included. Their own median 57; 68; 131 ms. Their own slowest 1% 859; 1,410; 9,816 ms. | The long tail of the job is 0.7 s, so the tail that matters is that of single files. |
+| **Cold job start:** half; 90%; the last render node | 1.8; 2.6; 6.3 s | 180 look-ups and 60 reads in turn are about 0.6 s with no cache. We have no split of this run. |
+| **Render nodes' time:** the median; the 90th | Computing 28%; 30%. Sending 8.2; 8.5 MB/s, whose cost is in that. On disk 3%; 3%. Stolen 8%; 19%. Idle 62%; 68%. | They wait for metadata servers: 71% of a file's wait is in the steps that ask them for a directory or a commit. |
+| **Metadata servers' time** | Computing 33%; 39%, of which half is the kernel and the tunnels. Sending 4.0; 5.3 MB/s. Waiting for the disk 6%; 7%. Stolen 8%; 15%. Idle 53%; 58%. | They wait for each other: of a commit's 12.9 ms, peers took 6.2, admission 3.1, the log 1.7, proposal 1.1 and the reply 0.7. |
+| **Block servers' time** | Computing 19%; 21%. Sending 24; 50 MB/s. Waiting for the disk 4%; 5%. Stolen 8%; 14%. Idle 70%; 77%. | They wait for work. A write took 2.0 ms. |
+| **Why the last were last: more work** | One leader had the directory that takes a fifth of the files. It led 8,201 commits a second at 32 ms; the median led 451 at 8.4, and the 90th 1,149 at 10.6. | Its admission took 13 ms, against under 1 elsewhere. |
+| **Why the last were last: a slower machine** | The seven render nodes with the longest tails lost 15 to 38% of their time to their hosts. Across all 80, stolen time and the median wait correlate at 0.89. | |
+| **Why the last were last: faults** | Little. The two long humps of the slowest 1%, at 160 and 360 s, began before a fault or between two. | We have no reading by the second of what caused them. |
+
+So the machines mostly waited, and one of them was busy. **What stands in the way is that a directory has one leader.** At 40,000 files a second it would have to commit 33,000 changes a second and serve 3 million listed names, and it does 9,100 commits on these machines.
+Cheaper commits cannot close a gap of 3.6 times. The entries of a busy directory, and their files, must be spread over partitions. That was not built.
+
+### What the farm found
+
+1. **A scrape of the metrics stalled the farm for 8 s.** Each of 60 servers asked all 60 for their status, and each answer worked out 27 larger rosters that fixed sets never take up, at 0.1 s in all. `2d7e4b99` works them out only when they may be used, and a status call then took 0.6 ms where it had taken 3,100.
+   It spoiled our first three runs: a job start with a median of 12.7 s and 182 tasks unfinished, 7,949 a second flat out, and a slowest 1% of 4.3 s at 5,000.
+2. **A listing of the busiest directory loses to its creates.** A page takes longer to read than the time between two of them. `5c314c74` has a scan take in the writes that came meanwhile. Flat out the farm then made 11,717 a second, with the first change too.
+   The leader's conflicts were 16,800 in that run and 42,600 in the next, against 35,600 before in half the time, so **they are not gone, and we have not shown that this change gains by itself.** Listings were still 19% of that leader's processor.
+3. **The leader's shared mutex made a convoy.** Admission took 47 ms while its steps used 5% of the processor: each batch waited until every reader that the last one had held up had run. `55cb6202` makes it a plain mutex. Flat out the farm then made 14,221, in one run.
+   On 32 quiet cores, 400 clients of four writers in one directory made 7,591, 6,398 and 16,140 files a second before, with 130, 6 and 1 s stolen, and 14,160, 14,414 and 15,081 after, with 8, 2 and 0. So it removes a collapse, and may cost 6% at best.
+   The main job through those clients made 3,386, 5,852 and 6,371, and then 4,590, 6,095 and 7,041. Admission still took 36 ms flat out on the farm, with 760 changes queued for their turns.
+4. **A slow follower's disk filled.** The machine that lost 67% fell behind with the compactions of the bulk load, and passed its reserve four minutes later. In the first run flat out 1,024 calls gave `ENOSPC`, though the other four of its set had room. It recovered by itself.
+5. **One arena held up healing after the power cut.** From two minutes after it until we left, at eleven, the pass stood at 1,720 of 2,093 arenas, with one proof running. We infer that it was one of the bulk load's, with millions of pieces of a few bytes, which had been lent again. The rest of the pass waits for it, and so does `fsck`, for five minutes.
+6. **Idle calls are a large share.** Mounts made 46,000 polls and 23,000 waits for recalls a second, beside 65,000 calls for files. Raft made 226,000.
+
+### What we got wrong
+
+- A fourth run never began, because our files took longer to reach some hosts than the lead that we had given. That, and a build on a starved machine, left the farm idle for six minutes.
+- So there is one run of ten minutes and not two, and it is not of the last build. We did not search for the highest rate that holds: it lies between 10,000 and 14,221.
+- The one-directory run came a minute after the power cut, with 3,072 arenas still waiting to be healed, and was not repeated. Its 3,111 a second is far below the 14,000 of one machine, and we cannot say why.
+- No block server was replaced by an empty one, and we did not time how soon the dead mounts' files were usable or their orphans gone.
