@@ -59,6 +59,16 @@ It now shows that from a goroutine of its own, and is killed only after over 2 s
 **That did not cure it.** On three busy cores the mount died in two more runs, and the log of one shows the guard's kill. It died in one run of the program from before this kill too, whose log was not kept.
 A mount that recalls 8,000 maps at once probably leaves that goroutine waiting behind thousands of others. The case was not run on a quiet machine.
 
+That goroutine still took locks that the write-backs want. So the mount now also stores a *beat*, from a goroutine that takes none, and the kill needs 2 s without either. A stopped mount is killed when it was before.
+
+| On busy cores | Runs of that case |
+|---|---|
+| Without the beat, at `e4848075` and `14dee916` | The mount died in four of four. The one log that was kept shows it writing until the guard's kill. |
+| The beat on `e4848075`'s guard | It held in two of two. |
+| The beat as it is now | It failed in three of three, and never found the mount dead. In the one whose log was kept there was no kill, and the programs had not all synced in 40 s. In another a write got `ECONNABORTED`, so that mount probably was killed. |
+
+So the beat helps, and is not shown to be the whole cure. Three more runs gave no verdict. The issue stays listed.
+
 The kill now comes early enough for that work: a tenth of the lease, or 50 µs for each page that may be dirty (`stopped-mount-maps-no-lost-stores` and `stopped-mount-shows-nothing-of-a-large-map`). **That is a margin, and no proof,** as the half of a delegation's time is for clean pages.
 It is 5 s at most with the default lease, which is about 1 GiB of dirty pages at the rate above. No machine here could hold that many. Its price is that a pause of 5 to 9 s can cost stores which used to outlast it.
 

@@ -61,6 +61,7 @@
 - [One damaged store sent a restore back to the backup, unasked](bug-one-damaged-store-sent-a-restore-back.md)
 - [An open backup filled the disks, and raised no alert](bug-pinned-room-was-not-counted.md)
 - [The checks of a restore had gaps](bug-the-checks-of-a-restore-had-gaps.md)
+- [A running mount did not notice a restore](bug-a-refusal-passed-for-a-block-servers.md)
 
 ## Attempts that failed
 
