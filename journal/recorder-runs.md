@@ -102,7 +102,7 @@ Scripts that compare a cluster with a model found no loss and nothing stale. The
 
 ## Seeds 7401 and later
 
-[The promises, checked under faults](runs/promises.md) has what these runs show of each promise. Each seed ran once, for 100 to 200 s, on four cores of an overloaded machine.
+[The promises, checked under faults](runs/promises.md) has what these runs show of each promise. Each seed ran once, for 70 to 200 s, on four to thirteen cores of an overloaded machine. *In memory* means that the servers' disks were on a tmpfs.
 
 The recorder gained fixed sets, a mount with a cache on disk, and loads for snapshots, quotas, totals, reservations, incomplete files and one crowded directory. Its new faults hurt a minority or a majority of each set,
 put back a server's notes with its disk, start forgetful servers beside stale ones, and rot data. Fourteen falsified records were given to the new checks, and each was caught. The recorder is not in this repository.
@@ -118,6 +118,29 @@ put back a server's notes with its disk, start forgetful servers beside stale on
 | 7409 | `95866057` | Two sets of three and a spare, power cuts and rebuilds | 19,788 | 29 | 0 | 0 | 0 | 0 | Holds |
 | 7410 | `59f6d934` | One block server's data rots | 12,239 | 42 | 1 | 0 | 1 | 0 | **Fails** |
 | 7411 | `3744b583` | The default lease, one fault at a time, and pauses of 30 s | 14,286 | 12 | 0 | 0 | 2 | 0 | **Fails** |
+| 7413 | `03243288` | Permissions, lent directories, inputs and the trash, harder (in memory) | 22,056 | 37 | 0 | 0 | 0 | 0 | Holds |
+| 7414 | `5cfcc489` | Five mounts have 3 s of patience, and answers are lost | 26,757 | 11 | 5 | 0 | 0 | 0 | **Fails** |
+| 7415 | `c05cd119` | Five metadata servers, with forgetful servers and failed drives (in memory) | 17,713 | 31 | 0 | 0 | 0 | 0 | Holds |
+| 7416 | `f3c88712` | Two sets of five and a spare, with drains and rebuilds (in memory) | 10,260 | 36 | 0 | 0 | 0 | 0 | Holds |
+| 7417 | `b01982f9` | Short patience and lost answers, under the other loads (in memory) | 23,743 | 26 | 0 | 1 | 7 | 0 | **Fails** |
+| 7418 | `b01982f9` | Short patience, and tasks are killed (in memory) | 29,477 | 33 | 0 | 1 | 0 | 0 | **Fails** |
+| 7419 | `14dee916` | As 7414, after the cure (in memory) | 24,773 | 8 | 0 | 0 | 0 | 0 | Holds |
+
+These ran on the final code:
+
+| Seed | Build | Form | Calls | Faults | Lost | Wrong | Other needless errors or waits | Needless errors after a mapper's death | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| 7421 | `281d2dbe` | Every load (in memory) | 30,437 | 29 | 0 | 0 | 6 | 5 | **Fails** |
+| 7422 | `281d2dbe` | As 7414 (in memory) | 28,024 | 7 | 0 | 0 | 0 | 0 | Holds |
+| 7423 | `281d2dbe` | Two sets of five and a spare, with rebuilds (in memory) | 25,040 | 28 | 0 | 0 | 0 | 0 | Holds |
+| 7424 | `281d2dbe` | Two sets of three and a spare, with power cuts (in memory) | 14,524 | 30 | 0 | 0 | 0 | 0 | Holds |
+| 7425 | `281d2dbe` | The disks fill | 9,443 | 27 | 0 | 0 | 0 | 0 | Holds |
+| 7426 | `281d2dbe` | As 7411 (in memory) | 18,797 | 8 | 0 | 0 | 1 | 0 | **Fails** |
+| 7427 | `281d2dbe` | Data rots, and tasks are killed (in memory) | 12,983 | 31 | 1 | 0 | 1 | 0 | **Fails** |
+| 7428 | `281d2dbe` | Forgetful servers, power cuts and fences (in memory) | 20,145 | 13 | 0 | 0 | 0 | 0 | Holds |
+| 7429 | `281d2dbe` | Data rots (in memory) | 13,976 | 30 | 0 | 0 | 1 | 0 | **Fails** |
+
+The tables give the checker's own counts. The losses of 7410 and 7414 are [one bug](runs/promises.md#the-loss), which is cured. The wrong answers of 7417 and 7418, and the loss of 7427, are [the recorder's faults](runs/promises.md#alarms-that-we-put-down-to-the-checks).
 
 These runs could not be judged:
 
