@@ -506,3 +506,15 @@ With five mounts, and disks slower in proportion, every read succeeded. So slow 
 `TestTranscripts` of `vfs` failed in the checks at `c104cd08`. In 480 runs, `input-loses-its-delegation` then failed 14 times and `write-through-pages-without-room` 4 times. Each starts a recall beside the call that is being written down, and either could speak first.
 The fake kernel's loads and locks now take a moment of virtual time, which settles the order. The first transcript gains the recall's own `expire`, and no other line of any changed. None of 3,840 runs has failed since.
 A second reader found it as strict, and neither order a bug. The order in which the load goes first is no longer exercised.
+
+## Two runs of the checks on a starved machine
+
+The checks were run at `3744b583` and `14dee916` beside other work, with load averages of 300 to 1,200, and up to 40% of the time stolen. Both had failures, and we ended both.
+
+| Step | What we know |
+|---|---|
+| The race detector on the simulation, its sabotage, `client`, `meta/check` and once `store`; four seeds of `sim/features` | They ran out of time. |
+| The demo, three cases on Linux 6.1, and `git` in `TestRealPrograms` | They failed in the first run, where the demo's load made 9 files a second, and passed in the second. |
+| `read-into-a-map-is-kept-or-fails-its-sync` | A sync failed though nothing had dropped its pages, which is a false error. On crowded cores it did that in 13 runs of 28 at `b2a424cb`, and 10 of 28 at `42c369bb`. No run lost a byte in silence. We have not found the cause. |
+
+A torture (seed 778393660) also failed its rule of healing within two minutes, on three or four such cores, before and after that day's changes. It held on eight.

@@ -318,3 +318,8 @@ We made changes read the head without comparing it, and ran the first 24 seeds t
 
 The author's one trial had gone the other way, so the counts are too small to rank the bursts against the steady load. They do show that neither meets this race reliably, and no test of `fs/history` caught it.
 `TestAChangeThatASnapshotOvertakesIsNotInIt` now does, every time. The bound stays.
+
+## A line beside a dying writer
+
+`write-beside-a-dying-writer-follows-its-synced-call` now lets the line get `EIO` once, and writes it again (`aac268cc`). A second reader, who did not make that change, found it **less strict about errors, and as strict about bytes** (model-labelled).
+The error is the one that [the manual](../docs/races.md#writes) gives for a shared offset. The judgement of the file is unchanged, so a line that failed and still landed would show twice.

@@ -55,3 +55,15 @@ Paddock (`d6a3950`), Debian's MooseFS and the last release took turns on one vir
 Each had 32 mounts with 4 writers each, which ran as an ordinary user in trees of mode 2770, for 10 s a load. A turn was this, with each name, and drew its own seed:
 
     sudo SYSTEMS=Paddock LOADS="render jobstart" ROUNDS=1 compare/run
+
+## At `8039a7f`
+
+The method was the same.
+
+| | Paddock | MooseFS | Ratio | Aim | The last release, `0d7faa3` |
+|---|---|---|---|---|---|
+| Main job, files/s | 1,912 / 2,152 / 2,230 | 2,342 / 2,522 / 2,562 | **0.85** | 3 | 1,032 / 1,154 / 1,172 |
+| its slowest 1%, ms | 107 / 94 / 90 | 85 / 80 / 77 | | | 183 / 166 / 163 |
+| Job start, tasks/s | 361 / 490 / 483 | 347 / 366 / 359 | **1.35** | 4 | 76 / 65 / 98 |
+| its slowest 1%, ms | 1,007 / 968 / 894 | 484 / 465 / 474 | | | 2,605 / 2,876 / 2,406 |
+| Processor time that the host withheld, s | 9 / 3 / 2 | 5 / 1 / 2 | | | 3 / 20 / 3 |
