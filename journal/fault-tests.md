@@ -518,3 +518,12 @@ The checks were run at `3744b583` and `14dee916` beside other work, with load av
 | `read-into-a-map-is-kept-or-fails-its-sync` | A sync failed though nothing had dropped its pages, which is a false error. On crowded cores it did that in 13 runs of 28 at `b2a424cb`, and 10 of 28 at `42c369bb`. No run lost a byte in silence. We have not found the cause. |
 
 A torture (seed 778393660) also failed its rule of healing within two minutes, on three or four such cores, before and after that day's changes. It held on eight.
+
+## Moves that wait for a second
+
+On a quiet machine, the checks at `aac268cc` failed on one of 500 new seeds. Three mounts moved directories into each other with no fault, and all waited about a second. One had a patience of 1.5 s, and gave up. Nothing was lost or wrong.
+
+    bin/sim.test -test.run Seeded -sim.seed 517647331289716 -sim.count 1 -sim.repeat 40
+
+That failed in 10 runs of 38 there, and in 10 of 14 at `b2a424cb`, so it is not new. The wait is that of a claim's lifetime, so we guess that the moves' claims and prepared parts wait for each other across partitions until a claim lapses. We have not traced it.
+**It is open,** and the test is unchanged, so another new seed can fail the checks in the same way.
