@@ -112,7 +112,7 @@ func (t *term) healLoop() {
 			if rest < maxHealPause && 2*rest >= maxHealPause {
 				t.Log.Warn("healing is held up", "err", err)
 			}
-			again, rest = time.After(max(rest, planRest*p.took)), min(2*rest, maxHealPause)
+			again, rest = time.After(restAfter(rest, p.took)), min(2*rest, maxHealPause)
 		case p.planned > 0 || p.rescan.Load():
 			again, rest = time.After(0), minHealPause // to count what is left
 		default:
@@ -126,6 +126,11 @@ func (t *term) healLoop() {
 		case <-t.ctx.Done():
 		}
 	}
+}
+
+// restAfter returns the rest that follows a failed pass. A plan may have taken long because it waited, so that is never longer than an idle healer's.
+func restAfter(least, planning time.Duration) time.Duration {
+	return max(least, min(planRest*planning, idlePause))
 }
 
 func (p *pass) noteOutcome(err error) {

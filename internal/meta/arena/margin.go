@@ -16,9 +16,11 @@ const (
 	shortPerSet = 64
 )
 
-// viewSnapshot is for reads that arenas which change hands must not spoil.
+// viewSnapshot is for reads of the sets of servers, which arenas that change hands must not spoil.
+// One of the whole partition would wait for any change that is prepared there, even while its home has no leader.
 func (t *term) viewSnapshot(ctx context.Context, read func(kv.Tx)) error {
-	snapshot, err := t.Store.Snapshot(ctx, paddock.Control)
+	snapshot, err := t.Store.SnapshotOf(ctx, paddock.Control, schema.CopySets.In(paddock.Control),
+		kv.Only(schema.IndexedBelow.Key(paddock.Control)), kv.Only(schema.Salvaged.Key(paddock.Control)))
 	if err != nil {
 		return err
 	}
