@@ -50,6 +50,9 @@ func change[Reply any](ctx context.Context, f *files, home paddock.Partition, re
 	} else if a.late = a.id.IsLate(arrived); !a.late {
 		deadline = a.id.Deadline(arrived)
 	}
+	if first, wasLate := f.firstCame.find(keyOf(home, a.id)); wasLate {
+		ctx = store.FirstTriedAt(ctx, first)
+	}
 	lasting := wire.Lasting(ctx)
 	var room roomSeeker
 	for {
@@ -66,6 +69,7 @@ func change[Reply any](ctx context.Context, f *files, home paddock.Partition, re
 		case err == store.ErrExpired && a.resumed:
 			deadline = time.Time{} // the call took effect with its first step
 		case err == store.ErrExpired:
+			f.firstCame.leave(keyOf(home, a.id), arrived)
 			return nil, errLate
 		case a.verdict == namespace.ErrUnfinished && ctx != lasting && (err == nil || ctx.Err() != nil):
 			ctx = lasting // a step may have been taken, so the rest follow unless the call is withdrawn

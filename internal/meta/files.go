@@ -47,6 +47,9 @@ type files struct {
 	usage   *usage.Keeper
 	serials *serials
 	waiters lockWaiters
+	// Calls that have missed their deadlines keep their places in line, and what they have heard of writers.
+	firstCame lateCalls[time.Time]
+	heard     lateCalls[namespace.Heard]
 	// directories counts the mkdirs, to deal them round the partitions.
 	directories atomic.Uint64
 	// formatted is set once this server has seen the root.
@@ -152,7 +155,7 @@ func (f *files) link(ctx context.Context, r *api.LinkRequest) (*api.Attr, error)
 		return nil, err
 	}
 	headroom := f.usage.ForMove(ctx, r.Dir.Partition(), r.Inode, r.Dir)
-	return pastWriters(ctx, f, r.ID.Epoch, func(heard namespace.Heard) (*api.Attr, error) {
+	return pastWriters(ctx, f, keyOf(r.Dir.Partition(), r.ID), func(heard namespace.Heard) (*api.Attr, error) {
 		return grow(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Attr, error) {
 			c.Heard, c.Headroom = heard, headroom
 			return c.Link(r)
@@ -169,7 +172,7 @@ func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected
 		return nil, err
 	}
 	headroom := f.headroomToRename(ctx, r)
-	return pastWriters(ctx, f, r.ID.Epoch, func(heard namespace.Heard) (*api.Affected, error) {
+	return pastWriters(ctx, f, keyOf(r.FromDir.Partition(), r.ID), func(heard namespace.Heard) (*api.Affected, error) {
 		return alter(ctx, f, r.FromDir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) {
 			c.Heard, c.Headroom = heard, headroom
 			return c.Rename(r)

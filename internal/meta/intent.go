@@ -65,20 +65,23 @@ func breakIntents(ctx context.Context, db kv.DB, p paddock.Partition, e paddock.
 }
 
 // pastWriters repeats a rename or a link until each writer of its file has closed that, answered a hail, or been fenced.
-func pastWriters[Reply any](ctx context.Context, f *files, caller paddock.Epoch, try func(namespace.Heard) (*Reply, error)) (*Reply, error) {
+func pastWriters[Reply any](ctx context.Context, f *files, call callKey, try func(namespace.Heard) (*Reply, error)) (*Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var heard namespace.Heard
+	heard, _ := f.heard.find(call)
 	var asked []paddock.Epoch
 	answered := make(chan error, 1)
 	for pause := firstWriterPause; ; pause *= 2 {
 		reply, err := try(heard)
+		if errors.Is(err, api.ErrLate) {
+			f.heard.leave(call, namespace.Heard{Writers: slices.Clip(heard.Writers), Dirs: slices.Clip(heard.Dirs)})
+		}
 		file, written := errors.AsType[namespace.WritersError](err)
 		if !written {
 			return reply, err
 		}
 		if len(file.Writers) == 0 {
-			if err := f.hearWritersBeneath(ctx, file.Inode, caller); err != nil {
+			if err := f.hearWritersBeneath(ctx, file.Inode, call.epoch); err != nil {
 				return nil, err
 			}
 			heard.Dirs = append(heard.Dirs, file.Inode)

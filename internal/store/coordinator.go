@@ -58,6 +58,10 @@ func (l *leader) coordinate(ctx context.Context, request commitRequest, entered 
 			return err
 		}
 	}
+	if hasPassed(deadlineOf(ctx)) { // it could only hold up others
+		l.stayOrLeave(entered)
+		return ErrExpired
+	}
 	id, preparing, settled := l.beginAttempt(ctx)
 	var d decision
 	for _, p := range others {

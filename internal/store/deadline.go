@@ -23,6 +23,13 @@ func WithDeadline(ctx context.Context, deadline time.Time) context.Context {
 	return context.WithValue(ctx, deadlineKey{}, deadline)
 }
 
+type firstTriedKey struct{}
+
+// FirstTriedAt is for an Update that has missed an earlier deadline. It keeps its place in line, or it would lose to every newcomer again.
+func FirstTriedAt(ctx context.Context, at time.Time) context.Context {
+	return context.WithValue(ctx, firstTriedKey{}, at)
+}
+
 func deadlineOf(ctx context.Context) time.Time {
 	deadline, _ := ctx.Value(deadlineKey{}).(time.Time)
 	return deadline

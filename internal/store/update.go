@@ -38,6 +38,12 @@ func (s *Store) run(ctx context.Context, home paddock.Partition, fn func(kv.Tx) 
 	}
 	t := newTx(ctx, s, home)
 	defer t.close()
+	since, isRepeat := ctx.Value(firstTriedKey{}).(time.Time)
+	if isRepeat {
+		t.ticket = s.ticketSince(since)
+	} else {
+		since = time.Now()
+	}
 	for attempt := 1; ; attempt++ {
 		if ctx.Err() != nil {
 			return paddock.Interrupted(ctx)
@@ -48,7 +54,7 @@ func (s *Store) run(ctx context.Context, home paddock.Partition, fn func(kv.Tx) 
 		s.conflicts.Inc()
 		// Two that have prepared parts can refuse each other in step, and each round takes several commits.
 		if crosses := len(t.parts) > 1 && t.changeBytes > 0; t.ticket == (ticket{}) && (crosses || attempt == patientAttempts) {
-			t.ticket = s.newTicket()
+			t.ticket = s.ticketSince(since)
 		}
 	}
 }
@@ -60,7 +66,9 @@ func (s *Store) check(p paddock.Partition) error {
 	return nil
 }
 
-func (s *Store) newTicket() ticket { return ticket{time.Now().UnixNano(), s.nonce.Add(1)} }
+func (s *Store) newTicket() ticket { return s.ticketSince(time.Now()) }
+
+func (s *Store) ticketSince(since time.Time) ticket { return ticket{since.UnixNano(), s.nonce.Add(1)} }
 
 func (t *tx) attempt(fn func(kv.Tx) error, mayChange bool) error {
 	t.reset()
