@@ -15,7 +15,7 @@ const (
 
 	// Level numbers what has been added to this format and this protocol. Nodes of different levels work together,
 	// and keep to the one that is in force until "paddock upgrade finish" raises it.
-	Level = 1
+	Level = 2
 )
 
 // CheckFormat says why a disk of that format cannot be opened, if it cannot.

@@ -98,11 +98,13 @@ func serveFiles(server *wire.Server, s *store.Store, grantor *grant.Grantor, hol
 	api.TestLock.Handle(server, f.testLock)
 }
 
-// format makes the root when the filesystem is new.
+// format makes the root when the filesystem is new, and puts this program's level in force.
 func (f *files) format(ctx context.Context, p paddock.Partition, owner api.Caller) {
 	for p == paddock.Control && !f.formatted.Load() && ctx.Err() == nil {
 		err := f.store.Update(ctx, p, func(tx kv.Tx) error {
-			namespace.Format(tx, owner, time.Now().UnixNano())
+			if namespace.Format(tx, owner, time.Now().UnixNano()) {
+				schema.RaiseLevel(tx, f.store.Partitions(), paddock.Level)
+			}
 			return nil
 		})
 		if f.formatted.Store(err == nil); err != nil {

@@ -73,14 +73,15 @@ type Call struct {
 	Headroom Headroom
 }
 
-// Format makes the root, if there is none.
-func Format(tx kv.Tx, owner api.Caller, now int64) {
+// Format makes the root, if there is none, and reports whether it did.
+func Format(tx kv.Tx, owner api.Caller, now int64) bool {
 	if tx.Get(schema.InodeKey(paddock.Root)) != nil {
-		return
+		return false
 	}
 	root := schema.Inode{Mode: syscall.S_IFDIR | 0o755, UID: owner.UID, GID: owner.GID, Size: DirectoryBytes, Atime: now, Mtime: now, Ctime: now}
 	schema.Put(tx, schema.InodeKey(paddock.Root), &root)
 	tx.Add(schema.InodeCount.Key(paddock.Control), 1)
+	return true
 }
 
 // pauseAt ends a step.

@@ -70,7 +70,7 @@ func Serve(server *wire.Server, db kv.DB) {
 
 // finish writes every partition even if the control partition has the level, since a salvage may have taken another back.
 func finish(tx kv.Tx, partitions, level int) *FinishReply {
-	reply := &FinishReply{Was: schema.LevelIn(tx.Get(schema.Level.Key(paddock.Control)))}
+	reply := &FinishReply{Was: schema.LevelOf(tx, paddock.Control)}
 	kv.ScanAll(tx, schema.BlockServers.In(paddock.Control), func(k kv.Key, value []byte) {
 		if schema.CheckLevel(schema.BlockServerIn(value).Level, level) != nil {
 			reply.Older = append(reply.Older, schema.BlockServerName(k))
@@ -81,8 +81,8 @@ func finish(tx kv.Tx, partitions, level int) *FinishReply {
 			reply.Older = append(reply.Older, epoch.Name)
 		}
 	})
-	for p := 0; p < partitions && len(reply.Older) == 0; p++ {
-		tx.Max(schema.Level.Key(paddock.Partition(p)), int64(level))
+	if len(reply.Older) == 0 {
+		schema.RaiseLevel(tx, partitions, level)
 	}
 	return reply
 }
