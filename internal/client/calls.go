@@ -167,7 +167,7 @@ func changeWithin[Request, Reply any, R changeRequest[Request]](ctx context.Cont
 			answer, err := api.AndNews(m).Call(ctx, leader, request)
 			if c.noteAnswer(who, err); err == nil {
 				reply, news = answer.Reply, answer.News
-			} else if paddock.Transient(err) {
+			} else if !isRefusal(err) {
 				unsure.Store(true)
 			}
 			return err
@@ -186,6 +186,13 @@ func changeWithin[Request, Reply any, R changeRequest[Request]](ctx context.Cont
 		return nil, &lateAnswer[Reply]{doubt, &reply}
 	}
 	return reply, err
+}
+
+// isRefusal reports whether a server has judged the call, and changed nothing that it has not recalled. EMSGSIZE may be said of the reply.
+func isRefusal(err error) bool {
+	errno, isErrno := errors.AsType[syscall.Errno](err)
+	_, hasCode := errors.AsType[paddock.Code](err)
+	return isErrno && errno != syscall.EMSGSIZE && !hasCode || errors.Is(err, paddock.ErrNeedGroups)
 }
 
 // Patience returns how long a call waits before it fails.

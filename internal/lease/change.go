@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -81,6 +82,9 @@ func (c *change) send(ctx context.Context) error {
 		switch took, allowed := time.Since(sent), time.Duration(c.id.Transit); {
 		case errors.Is(err, paddock.ErrUnavailable):
 			c.id.Retry = true
+		case errors.Is(err, wire.ErrUnreadReply) && !c.id.Retry: // the receipt has the answer, without what came beside it
+			c.id.Retry = true
+			return fmt.Errorf("%w: %v", paddock.ErrUnavailable, err)
 		case errors.Is(err, api.ErrLate):
 			l.transits.allow(leader, 2*allowed)
 			l.transits.readClock(ctx, leader)

@@ -56,3 +56,21 @@ func TestAChangeWaitsForTheWithdrawalOfAnEarlierOneInItsPartitionOnly(t *testing
 		}
 	})
 }
+
+func TestAChangeWhoseReplyCannotBeReadAsksOnceForItsReceipt(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		l, id := f.mount("a"), new(api.CallID)
+		for _, ofReceipt := range []error{nil, wire.ErrUnreadReply} {
+			attempts := 0
+			err := l.Change(f.Context(), 1, id, func(context.Context, *wire.Client) error {
+				if attempts++; id.Retry {
+					return ofReceipt
+				}
+				return wire.ErrUnreadReply
+			})
+			if err != ofReceipt || attempts != 2 {
+				f.Errorf("with %v from the receipt, it gave %v after %d attempts", ofReceipt, err, attempts)
+			}
+		}
+	})
+}

@@ -22,7 +22,7 @@ func (l *ledger) fetch(ctx context.Context, r *FetchRequest) (*FetchReply, error
 	lent, churning := l.lend(ctx, r)
 	reply, err := l.read(lent, nil)
 	if err == nil {
-		reply.Churning = churning
+		reply.Churning = append(reply.Churning, churning...)
 	}
 	return reply, err
 }
@@ -49,9 +49,14 @@ func (l *ledger) read(lent lending, isComplete func(kv.Tx) bool) (*FetchReply, e
 		return reply, nil
 	}
 	err := l.db.Update(kv.TrustingClocks(l.ctx), l.partition, func(tx kv.Tx) error {
-		reply.Granted = make([]Granted, 0, len(lent))
+		reply.Granted, reply.Churning = make([]Granted, 0, len(lent)), nil
 		for k, unmarked := range lent {
-			if reply.Granted = append(reply.Granted, Granted{Key: string(k), Value: tx.Get(k)}); unmarked != nil {
+			if value := tx.Get(k); len(value) <= MaxValueBytes {
+				reply.Granted = append(reply.Granted, Granted{Key: string(k), Value: value})
+			} else {
+				reply.Churning = append(reply.Churning, string(k))
+			}
+			if unmarked != nil {
 				unmarked.made = widenMark(tx, k, unmarked.by)
 			}
 		}

@@ -117,7 +117,7 @@ func (p *Pass) cover() *api.News {
 	return news
 }
 
-// uncoverStrays takes out of the holdings what proves to be no file of their directories.
+// uncoverStrays takes out of the holdings what proves to be no file of their directories, or to have too long a record.
 func (p *Pass) uncoverStrays(news *api.News) {
 	l := p.ledger
 	for i, update := range news.Updates {
@@ -126,7 +126,7 @@ func (p *Pass) uncoverStrays(news *api.News) {
 		if h == nil {
 			h = p.dir
 		}
-		if inode == h.dir || isFileIn(h.dir, update.Value) {
+		if inode == h.dir || len(update.Value) <= MaxValueBytes && isFileIn(h.dir, update.Value) {
 			continue
 		}
 		news.Updates[i].Value = nil

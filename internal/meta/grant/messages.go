@@ -26,6 +26,9 @@ const (
 	PollHold = time.Second
 	// MaxFetch bounds the keys of one fetch, and MaxShelf the entries.
 	MaxFetch, MaxShelf = 256, 256
+	// MaxValueBytes bounds a value that is granted, so that a full shelf of them fits in a message. Only the record
+	// of a file with hundreds of names is longer, and calls about such a file go to its server.
+	MaxValueBytes = 48 << 10
 )
 
 // A WatchID is drawn at random by the mount.

@@ -13,6 +13,7 @@ package wire
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"reflect"
@@ -111,6 +112,9 @@ type Pending[Reply any] struct {
 // IsAnswered reports whether Wait, which has yet to be called, would return at once. Any goroutine may call it.
 func (p Pending[Reply]) IsAnswered() bool { return p.call.err != nil || len(p.call.answered) > 0 }
 
+// ErrUnreadReply says that the server has carried a call out, and that its reply does not decode.
+var ErrUnreadReply = errors.New("the reply cannot be read")
+
 // Wait returns the reply.
 func (p Pending[Reply]) Wait(ctx context.Context) (*Reply, error) {
 	body, err := p.call.wait(ctx)
@@ -118,10 +122,13 @@ func (p Pending[Reply]) Wait(ctx context.Context) (*Reply, error) {
 		return nil, err
 	}
 	reply, err := decode[Reply](p.method, body.bytes)
-	if owner, ok := any(reply).(buffered); ok && err == nil {
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreadReply, err)
+	}
+	if owner, ok := any(reply).(buffered); ok {
 		*owner.buffer() = body.buffer
 	}
-	return reply, err
+	return reply, nil
 }
 
 // Notify queues the request and expects no reply. It never waits: the request is
