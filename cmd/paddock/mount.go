@@ -113,6 +113,10 @@ func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
 	err = mount.Run(ctx, c, mount.Config{Mountpoint: m.mountpoint, Source: m.source, Options: m.options, Ready: m.mounted, Log: m.log})
 	farewell, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewellTimeout)
 	defer cancel()
+	if errors.Is(err, mount.ErrPagesLeft) {
+		defer c.Abandon()
+		return errors.Join(err, c.FlushAll(farewell))
+	}
 	closeErr := c.Close(farewell)
 	if errors.Is(closeErr, client.ErrUnpublished) {
 		return errors.Join(err, closeErr)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -59,11 +60,11 @@ type taker struct {
 }
 
 // newTakers reads what the earlier mounts at the place have left. The device is this one's.
-func newTakers(mountpoint string, device uint64, log *slog.Logger) *takers {
+func newTakers(point string, device uint64, log *slog.Logger) *takers {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without /proc no process can be seen either
-	place := sha256.Sum256(append(boot, mountpoint...))
+	place := sha256.Sum256(append(boot, point...))
 	ts := &takers{device: device, incarnation: incarnation(device), log: log, heirs: heirs{device: device, lost: map[proc.File][]*taker{}}}
-	dir, isNew := notesDir()
+	dir, isNew := mountpoint.NotesDir()
 	if dir == "" {
 		return ts
 	}
@@ -95,18 +96,6 @@ func newTakers(mountpoint string, device uint64, log *slog.Logger) *takers {
 			"locks", len(ts.inherited), "pid", ts.inherited[0].PID)
 	}
 	return ts
-}
-
-// notesDir returns a directory that only root can change, or nothing, and whether it had to be made.
-func notesDir() (_ string, isNew bool) {
-	for _, dir := range []string{"/run/paddock-locks", "/tmp/paddock-locks.0"} {
-		isNew = os.Mkdir(dir, 0o700) == nil // what counts is what is there afterwards
-		var stat syscall.Stat_t
-		if syscall.Lstat(dir, &stat) == nil && stat.Mode == syscall.S_IFDIR|0o700 && stat.Uid == 0 && unix.Access(dir, unix.W_OK) == nil {
-			return dir, isNew
-		}
-	}
-	return "", false
 }
 
 // Note implements client.Takers.

@@ -13,6 +13,9 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 	if f.retired.Load() {
 		return 0, errRetired
 	}
+	if fs.ending.Load() {
+		return 0, syscall.ENOTCONN
+	}
 	defer fs.loads.Add(-1)
 	if fs.loads.Add(1) > maxLoads && len(into) > syscall.Getpagesize() && !r.thread().AwaitsAnswer() {
 		return 0, syscall.EAGAIN

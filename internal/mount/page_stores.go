@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"time"
 
@@ -11,9 +12,6 @@ import (
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
-
-// lastStoresPatience is how long a mount that is stopping waits for the pages of memory maps.
-const lastStoresPatience = 5 * time.Second
 
 // mappersPatience bounds a look at a map's users. One that is in execve(2) may hold up /proc while it waits for the lock that a sync has.
 const mappersPatience = time.Second
@@ -66,9 +64,11 @@ func (fs *filesystem) mayLoseRead(r *request, syncs bool) bool {
 	return !fs.threads.MayTrace(r.thread())
 }
 
-// takeAllStores is takeStores for a mount that is about to detach, which makes the kernel discard its dirty pages.
-func (fs *filesystem) takeAllStores() {
-	ctx, cancel := context.WithTimeout(context.Background(), lastStoresPatience)
+// takeAllStores is takeStores for a mount that is ending, which makes the kernel discard its dirty pages.
+// No page is loaded from now on, so a store either is taken here or raises SIGBUS.
+func (fs *filesystem) takeAllStores() error {
+	fs.ending.Store(true)
+	ctx, cancel := context.WithTimeout(context.Background(), fs.client.Patience())
 	defer cancel()
 	err := fs.forEachWritten(func(file *vfs.File) error {
 		if _, paged := file.IsRead(); paged {
@@ -77,8 +77,9 @@ func (fs *filesystem) takeAllStores() {
 		return file.Drop(ctx)
 	})
 	if err != nil {
-		fs.log.Warn("stopping before the kernel has written back every memory map, so stores that were not synced may be lost")
+		return fmt.Errorf("stores to memory maps that were not synced may be lost: %w", err)
 	}
+	return nil
 }
 
 // takeUnmarkedStores follows a write-back of the whole mount.

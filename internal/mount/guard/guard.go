@@ -51,11 +51,12 @@ type Guard struct {
 	closed          bool
 	theirs          [endFD - cloneFD]*os.File
 	serving, living *os.File
+	done            chan struct{}
 }
 
 // Start starts the guard of a FUSE connection, and another whenever that one dies.
 func Start(device int, log *slog.Logger) (*Guard, error) {
-	g := new(Guard)
+	g := &Guard{done: make(chan struct{})}
 	err := g.open(device)
 	var process *exec.Cmd
 	if err == nil {
@@ -63,6 +64,7 @@ func Start(device int, log *slog.Logger) (*Guard, error) {
 	}
 	if err != nil {
 		g.Close()
+		g.closeTheirs()
 		return nil, fmt.Errorf("starting a process to guard the mount: %w", err)
 	}
 	go g.keepRunning(process, log)
@@ -104,18 +106,16 @@ func (g *Guard) clone() int { return int((*g.their(cloneFD)).Fd()) }
 
 // spawn gives the guard a session of its own, so that no signal to the mount's group or terminal stops both.
 func (g *Guard) spawn() (*exec.Cmd, error) {
-	g.mu.RLock()
-	defer g.mu.RUnlock()
-	if g.closed {
-		return nil, os.ErrClosed
-	}
 	process := &exec.Cmd{Path: "/proc/self/exe", Args: []string{processName}, Env: []string{"GOMAXPROCS=2"}, Dir: "/", Stderr: os.Stderr,
 		ExtraFiles: g.theirs[:], SysProcAttr: &syscall.SysProcAttr{Setsid: true}}
 	return process, process.Start()
 }
 
+// keepRunning returns once a guard has done its last work.
 func (g *Guard) keepRunning(process *exec.Cmd, log *slog.Logger) {
-	for err := process.Wait(); !g.isClosed(); {
+	defer close(g.done)
+	defer g.closeTheirs()
+	for err := process.Wait(); err != nil || !g.isClosed(); {
 		log.Warn("the mount's guard has ended, and is started again", "error", err)
 		if process, err = g.spawn(); err == nil {
 			err = process.Wait()
@@ -135,7 +135,15 @@ func (g *Guard) Close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.closed = true
-	for _, file := range append(g.theirs[:], g.serving, g.living) {
+	g.serving.Close()
+	g.living.Close()
+}
+
+// Done is closed once the guard has done that.
+func (g *Guard) Done() <-chan struct{} { return g.done }
+
+func (g *Guard) closeTheirs() {
+	for _, file := range g.theirs {
 		file.Close()
 	}
 }
