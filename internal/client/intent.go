@@ -35,6 +35,8 @@ type intent struct {
 	calls, storing int
 	// reported closes once the draft's latest report has its answer.
 	reported chan struct{}
+	// refused has no bytes. It says where the part would have gone whose refusal has failed the draft.
+	refused []*piece
 }
 
 // needsIntent reports whether the intent must outlast a commit of that many pieces. It needs file.mu.
@@ -237,7 +239,7 @@ func (d *draft) dropIntentIfDue() (dropping bool) {
 // Only the first report is sure to come before any intent of a later draft.
 func (d *draft) reportLoss(first, heard bool) {
 	noRoom := errors.Is(d.loss.err, syscall.ENOSPC)
-	loss := &schema.Intent{Number: d.loss.number, Version: d.loss.version, NoRoom: noRoom, Lasting: !heard && !d.loss.deserted}
+	loss := &schema.Intent{Number: d.loss.number, Version: d.loss.version, NoRoom: noRoom, Lasting: !heard && !d.loss.deserted, Missing: d.loss.missing}
 	if heard && !noRoom {
 		loss.State = schema.Unfinished
 	}

@@ -107,10 +107,12 @@ func (d *draft) checkPartition(ctx context.Context) error {
 	return err
 }
 
-// refuse leaves the calls that came before the part in the draft, unless some of its own call has taken effect.
+// refuse leaves the calls that came before the part in the draft, unless an outage is the cause or some of its own call has taken effect.
 // Then the draft fails, but on full disks those calls are published first.
 func (d *draft) refuse(ctx context.Context, part *Part, cause error) error {
-	cause = cmp.Or(d.life.ended(), cause)
+	if cause = cmp.Or(d.life.ended(), cause); d.failInOutage(ctx, part, cause) {
+		return cause
+	}
 	d.file.mu.Lock()
 	open, cutShort := d.call, d.cutShort // dropCall sees to one that is
 	d.file.mu.Unlock()

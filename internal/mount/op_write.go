@@ -107,10 +107,16 @@ func (f *openFile) take(r *request, part client.Part, cached bool) error {
 		part.Spread = part.Exposed && f.record.MayHaveSpread()
 		return f.WritePart(r.ctx, part)
 	}
+	var err error
 	if r.hidesFlags && !part.Append {
-		return f.ownError(f.takeUnlessAmbiguous(r, w, take))
+		err = f.takeUnlessAmbiguous(r, w, take)
+	} else {
+		err = f.record.Write(r.ctx, w, take)
 	}
-	return f.ownError(f.record.Write(r.ctx, w, take))
+	if err != nil {
+		f.RefuseWrite(r.ctx, &part, err) // as when its wait for a delegation has outlasted the patience
+	}
+	return f.ownError(err)
 }
 
 func (fs *filesystem) Fallocate(cancel <-chan struct{}, in *fuse.FallocateIn) fuse.Status {

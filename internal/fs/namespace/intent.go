@@ -43,7 +43,8 @@ func (c *Call) SetIntent(r *api.SetIntentRequest) error {
 		file.setWriting(c.Tx, r.ID.Epoch, r.Writing)
 	} else {
 		loss := *r.Loss
-		if loss.Epoch = r.ID.Epoch; loss.Number == 0 || loss.Version > file.Version || loss.State != schema.Lost && loss.State != schema.Unfinished {
+		if loss.Epoch = r.ID.Epoch; loss.Number == 0 || loss.Version > file.Version || loss.State != schema.Lost && loss.State != schema.Unfinished ||
+			len(loss.Missing) > schema.MaxMissing {
 			return syscall.EINVAL
 		}
 		// A mount knows no version whose answer it has missed. Its Writing intent does, and a revision keeps what the first report found.
@@ -52,8 +53,11 @@ func (c *Call) SetIntent(r *api.SetIntentRequest) error {
 				loss.Version = max(loss.Version, writing.Version)
 			}
 		}
-		earlier, _ := file.removeIntent(loss.Epoch, loss.Number)
-		loss.Version = max(loss.Version, earlier.Version)
+		if earlier, had := file.removeIntent(loss.Epoch, loss.Number); had && !r.Writing {
+			loss.Version, loss.Missing = max(loss.Version, earlier.Version), earlier.Missing
+		} else if r.Writing && loss.Version >= file.EmptiedAt {
+			loss.Version = file.Version // the changes since then may have come before the lost writes
+		}
 		c.addBroken(file, loss)
 	}
 	file.save(c.Tx)
@@ -85,6 +89,8 @@ func (c *Call) breakIntent(file node, fenced paddock.Epoch) {
 	if intent, had := file.removeIntent(fenced, 0); had && file.counts(intent) {
 		if intent.State = schema.Unfinished; intent.Version < file.EmptiedAt {
 			intent.Version, intent.Lasting = file.EmptiedAt, false // as before the fence, it counts only while the file stays empty
+		} else if intent.Version != unknownVersion {
+			intent.Version = file.Version // the epoch may have taken writes after any other's
 		}
 		c.addBroken(file, intent)
 		file.save(c.Tx)
@@ -146,17 +152,6 @@ func (n node) setWriting(tx kv.Tx, epoch paddock.Epoch, is bool) {
 	} else if was && !is {
 		tx.Delete(key)
 	}
-}
-
-// advanceIntent follows a change that the epoch has made to the file's bytes.
-func (n node) advanceIntent(epoch paddock.Epoch) {
-	intents := n.intents()
-	for i, intent := range intents {
-		if intent.Epoch == epoch && intent.State == schema.Writing {
-			intents[i].Version = n.Version
-		}
-	}
-	n.setIntents(intents)
 }
 
 // forgetBrokenIntents is for a file that is being emptied. A mount that is writing it does not hear of that, so its intent stays.

@@ -10,7 +10,7 @@ import (
 	"github.com/paddockfs/paddock/internal/kv"
 )
 
-// An incomplete file must not be taken for a finished one. While nobody has written it since:
+// An incomplete file must not be taken for a finished one. Until the lost bytes have been replaced (intent_missing.go):
 //
 //   - It never takes the place of another file.
 //   - If it is known to lack bytes, and a writer may not have heard, neither it nor a directory above it takes any new name.
@@ -68,7 +68,8 @@ func WritesBeneath(tx kv.Tx, p paddock.Partition, e paddock.Epoch, dir paddock.I
 	return writes
 }
 
-// checkComplete must be the last check before the nodes get new names. Replaces says that those are the names of others.
+// checkComplete is for nodes that are to get new names. Replaces says that those are the names of others.
+// It must follow the checks of permission, since its refusal is recorded. It must come before EXDEV, EDQUOT and EMLINK, at which programs copy instead.
 func (c *Call) checkComplete(replaces bool, nodes ...node) error {
 	var refusal syscall.Errno
 	if c.Cursor == owesRefusal {
@@ -138,9 +139,9 @@ func (c *Call) refuse(file node, replaces bool) (errno syscall.Errno, again bool
 			return its, true
 		}
 		if isUnrefused(intent) {
-			errno, intent.State, intent.Lasting = its, schema.Refused, false
+			errno, intent.State = its, schema.Refused
 		}
-		if file.counts(intent) {
+		if intent.Version == file.Version {
 			intents = append(intents, intent)
 		}
 	}

@@ -97,3 +97,34 @@ func TestAnIntentLeavesNoRowBehind(t *testing.T) {
 		t.Errorf("%d rows are left", len(rows))
 	}
 }
+
+func TestAnIncompleteFileIsRefusedBeforeAnErrorAtWhichProgramsCopy(t *testing.T) {
+	full := Headroom{IsLimited: true}
+	for name, test := range map[string]struct {
+		from, to string
+		headroom Headroom
+		second   error
+	}{
+		"a replacement in a full quota":   {"scratch/task/frame", "show/current", full, syscall.EIO},
+		"a move into a full quota":        {"scratch/task/frame", "show/frame", full, syscall.EDQUOT},
+		"a directory that leaves scratch": {"scratch/task", "show/v001", Headroom{}, syscall.EXDEV},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tr := newTree(t, "scratch/", "show/", "show/current")
+			do(tr, (*Call).Exclude, api.ExcludeRequest{Dir: tr.resolve("scratch")})
+			tr.must(tr.create("scratch/task/"))
+			tr.must(tr.make(api.MakeRequest{Change: api.Change{ID: api.CallID{Epoch: 5}}, Dir: tr.resolve("scratch/task"), Name: "frame", Mode: syscall.S_IFREG, ToWrite: true}))
+			frame, request := tr.resolve("scratch/task/frame"), tr.renaming(test.from, test.to, 0)
+			tr.update(func(tx kv.Tx) { BreakIntent(tx, schema.IntentKey(5, frame)) })
+			for _, want := range []error{syscall.EIO, test.second} {
+				var verdict error
+				tr.watch(func(c *Call) error {
+					c.Headroom = test.headroom
+					_, verdict = c.Rename(&request)
+					return nil
+				})
+				tr.expect("the rename", verdict, want)
+			}
+		})
+	}
+}

@@ -98,14 +98,15 @@ func (c *Call) Link(r *api.LinkRequest) (*api.Attr, error) {
 		return nil, syscall.EEXIST
 	case n.IsDir():
 		return nil, syscall.EPERM
-	case !n.hasRoomForLink():
+	}
+	if err := firstOf(access.Link(n.attr(), &c.Caller), c.mayFill(p)); err != nil {
+		return nil, err
+	}
+	if err := firstOf(c.checkComplete(false, n), c.Headroom.admit(1)); err != nil {
+		return nil, err
+	}
+	if !n.hasRoomForLink() {
 		return nil, syscall.EMLINK
-	}
-	if err := firstOf(access.Link(n.attr(), &c.Caller), c.mayFill(p), c.Headroom.admit(1)); err != nil {
-		return nil, err
-	}
-	if err := c.checkComplete(false, n); err != nil {
-		return nil, err
 	}
 	c.attach(p, n)
 	c.saveNames(n)

@@ -45,6 +45,7 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 		return nil, api.ErrSliver
 	}
 	if len(r.Writes) > 0 {
+		c.noteWrites(file, r)
 		file.setWriting(c.Tx, r.ID.Epoch, r.Unclosed)
 	}
 	if r.SetTimes&api.SetMtime != 0 && access.SetTimes(file.attr(), &c.Caller) == nil {
@@ -133,7 +134,7 @@ func (c *Call) markWritten(file node) (err error) {
 		return c.pauseAt(file, c.Cursor)
 	}
 	file.Version++
-	file.advanceIntent(c.Epoch)
+	file.advanceIntents(c.Epoch)
 	file.Mtime, file.Ctime = c.Now, c.Now
 	file.Mode, err = access.AfterWrite(file.attr(), &c.Caller)
 	return err

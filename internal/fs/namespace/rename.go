@@ -66,12 +66,10 @@ func (c *Call) move(from, to place, source node, r *api.RenameRequest) (*api.Aff
 		c.mayVacate(from, source, source.IsDir()),
 		c.mayFill(to),
 		c.mayReparent(from, to, source),
-		c.Headroom.admit(1),
-		c.checkBelief(to, r.Believed),
 	); err != nil {
 		return nil, err
 	}
-	if err := c.checkComplete(false, source); err != nil {
+	if err := firstOf(c.checkComplete(false, source), c.mayEnter(from, to, source), c.checkBelief(to, r.Believed)); err != nil {
 		return nil, err
 	}
 	c.relink(from, to, source)
@@ -85,12 +83,10 @@ func (c *Call) replace(from, to place, source, target node, r *api.RenameRequest
 		c.mayVacate(to, target, source.IsDir()),
 		c.mayReparent(from, to, source),
 		c.checkEmpty(target),
-		c.Headroom.admit(1),
-		c.checkBelief(to, r.Believed),
 	); err != nil {
 		return nil, err
 	}
-	if err := c.checkComplete(true, source); err != nil {
+	if err := firstOf(c.checkComplete(true, source), c.mayEnter(from, to, source), c.checkBelief(to, r.Believed)); err != nil {
 		return nil, err
 	}
 	c.discard(to, target, schema.Replaced)
@@ -106,11 +102,10 @@ func (c *Call) exchange(from, to place, source, target node) (*api.Affected, err
 		c.mayVacate(to, target, target.IsDir()),
 		c.mayReparent(from, to, source),
 		c.mayReparent(to, from, target),
-		c.Headroom.admit(1),
 	); err != nil {
 		return nil, err
 	}
-	if err := c.checkComplete(true, source, target); err != nil {
+	if err := firstOf(c.checkComplete(true, source, target), c.mayEnter(from, to, source), c.mayEnter(to, from, target)); err != nil {
 		return nil, err
 	}
 	c.deleteEntry(to, target)
@@ -139,7 +134,15 @@ func (c *Call) mayReparent(from, to place, n node) error {
 	if !n.IsDir() || from.dir.id == to.dir.id {
 		return nil
 	}
-	return firstOf(access.Check(n.attr(), &c.Caller, access.Write), n.mayLeaveScratch(to.dir))
+	return access.Check(n.attr(), &c.Caller, access.Write)
+}
+
+// mayEnter has the refusals at which a program copies n instead. So they must follow checkComplete.
+func (c *Call) mayEnter(from, to place, n node) error {
+	if from.dir.id == to.dir.id {
+		return c.Headroom.admit(1)
+	}
+	return firstOf(n.mayLeaveScratch(to.dir), c.Headroom.admit(1))
 }
 
 // checkNoLoop refuses to move a directory beneath itself. It reads every

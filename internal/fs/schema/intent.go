@@ -17,14 +17,19 @@ type Intent struct {
 	Epoch paddock.Epoch
 	// Number tells apart the losses that the epoch's mount has reported. It is 0 in any other intent.
 	Number uint64
-	// Version is the file's, as the epoch left it.
+	// Version is the file's, as the epoch left it. That of a broken intent follows the file's until nothing is Missing.
 	Version uint64
 	// NoRoom says that the writes found the disks full.
 	NoRoom bool
 	// Lasting says that the intent counts for later versions too, until the file is emptied.
 	Lasting bool
 	State   IntentState
+	// Missing has the bytes that were lost, and have not been overwritten or cut off since. If it is empty they may be anywhere, so level 1 can drop it.
+	Missing []Span
 }
+
+// MaxMissing bounds an intent's spans.
+const MaxMissing = 16
 
 // An IntentState says what has become of an intent's writes.
 type IntentState uint8

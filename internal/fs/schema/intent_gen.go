@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -26,6 +26,14 @@ func (z *Intent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.NoRoom)
 	o = msgp.AppendBool(o, z.Lasting)
 	o = msgp.AppendUint8(o, uint8(z.State))
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
+	for za0001 := range z.Missing {
+		o, err = z.Missing[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Missing", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -90,6 +98,31 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Missing")
+			return
+		}
+		if zb0003 > z0dda36c9limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Missing) >= int(zb0003) {
+			z.Missing = (z.Missing)[:zb0003]
+		} else {
+			z.Missing = make([]Span, zb0003)
+		}
+		for za0001 := range z.Missing {
+			bts, err = z.Missing[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Missing", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -104,7 +137,10 @@ func (z *Intent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Intent) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size
+	s = 1 + z.Epoch.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Missing {
+		s += z.Missing[za0001].Msgsize()
+	}
 	return
 }
 

@@ -21,5 +21,4 @@ To take the file's present version was rejected, since a late report would conde
 
 **Cost.** A plain create, write and close pay nothing, and no encoding has changed.
 A change that needs no intent, such as `truncate(2)` by name, counts as earlier than the loss if the same mount makes it before the report arrives. That gives an error, and loses nothing.
-A truncation or allocation that another thread is still waiting for, and that commits after the report, counts as a later write.
-If a draft fails with nothing unpublished, and stores to a map are lost only after its intent has gone, the loss still has the mount's own version. Those last two are open, and known only from reading.
+Two holes were left: a truncation that commits after the report, and stores to a map that are lost after the intent has gone. [A later rule](bug-a-change-that-replaced-nothing-excused-a-loss.md) closed both, and takes the file's present version after all.

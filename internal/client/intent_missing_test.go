@@ -1,0 +1,126 @@
+package client_test
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/lab/sim"
+)
+
+// A laterChange is made to the file "f" through the second mount.
+type laterChange func(b bench)
+
+func overwrite(offset uint64, text string) laterChange {
+	return func(b bench) {
+		h := b.openThere("f")
+		b.Must(errors.Join(h.WriteAt(b.Context(), []byte(text), offset), h.Close(b.Context())))
+	}
+}
+
+func truncate(size uint64) laterChange {
+	return func(b bench) {
+		h := b.openThere("f")
+		_, err := b.Mounts[1].Client().SetAttr(b.Context(), root, api.SetAttrRequest{Inode: h.Inode(), Set: api.SetSize, Size: size})
+		b.Must(errors.Join(err, h.Close(b.Context())))
+	}
+}
+
+func allocate(b bench) {
+	h := b.openThere("f")
+	b.Must(errors.Join(h.Allocate(b.Context(), root, 0, 0, 8), h.Close(b.Context())))
+}
+
+func appendLine(b bench) {
+	h := b.openThere("f")
+	b.Must(errors.Join(h.WritePart(b.Context(), client.Part{Data: []byte("a line"), Append: true}), h.Close(b.Context())))
+}
+
+// replacesWithRetries reports whether "f" takes the place of "current" for a program that tries three times.
+func (b bench) replacesWithRetries() bool {
+	for range 3 {
+		err := b.Mounts[1].Rename("f", "current", 0)
+		if err == nil {
+			return true
+		}
+		b.expectErrno("the rename", err, syscall.EIO)
+	}
+	return false
+}
+
+// The file has "head", and the writer loses "tail" after that. Nobody knows where a dead writer's bytes were to go.
+func TestOnlyBytesThatReplaceTheLostOnesMakeAFileComplete(t *testing.T) {
+	for name, test := range map[string]struct {
+		before, after         []laterChange
+		curesLoss, curesDeath bool
+	}{
+		"an earlier truncation":           {before: []laterChange{truncate(8)}},
+		"an earlier write":                {before: []laterChange{overwrite(0, "HEAD")}},
+		"an earlier write in its place":   {before: []laterChange{overwrite(4, "zero")}},
+		"a truncation":                    {after: []laterChange{truncate(8)}},
+		"an allocation":                   {after: []laterChange{allocate}},
+		"an append":                       {after: []laterChange{appendLine}},
+		"a write elsewhere":               {after: []laterChange{overwrite(0, "HEAD")}},
+		"a write of some of them":         {after: []laterChange{overwrite(5, "ail")}},
+		"writes of all of them":           {after: []laterChange{overwrite(5, "ai"), overwrite(7, "l"), overwrite(4, "t")}, curesLoss: true},
+		"a truncation that cuts them off": {after: []laterChange{truncate(4)}, curesLoss: true},
+		"a rerun in place":                {after: []laterChange{truncate(8), overwrite(0, "headtail")}, curesLoss: true, curesDeath: true},
+		"emptying":                        {after: []laterChange{truncate(0), appendLine}, curesLoss: true, curesDeath: true},
+	} {
+		for _, end := range []string{"heard", "unheard", "dead"} {
+			t.Run(name+"/"+end, func(t *testing.T) {
+				run(t, func(b bench) {
+					ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+					b.Must(errors.Join(b.Mounts[1].WriteFile("current", []byte("old")), h.WriteAt(ctx, []byte("head"), 0), h.Publish(ctx)))
+					for _, change := range test.before {
+						change(b)
+					}
+					b.Must(h.WriteAt(ctx, []byte("tail"), 4))
+					want := test.curesLoss
+					if end == "dead" {
+						b.client.Abandon()
+						b.Must(b.Fence(b.client.Epoch()))
+						want = test.curesDeath
+					} else {
+						b.expectErrno("giving up", h.Abandon(syscall.EIO), syscall.EIO)
+						closer := map[string]client.Closer{"heard": client.Listens, "unheard": client.GoesOn}[end]
+						b.expectErrno("the close", h.FlushFor(ctx, func() client.Closer { return closer }), syscall.EIO)
+						h.Release()
+					}
+					for _, change := range test.after {
+						change(b)
+					}
+					if got := b.replacesWithRetries(); got != want {
+						t.Errorf("the file replaced another: %v, want %v", got, want)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAWriteThatAnOutageRefusesFailsItsFile(t *testing.T) {
+	shape := sim.Usual()
+	shape.Meta, shape.Replicas, shape.Partitions, shape.Patience = 1, 1, 1, 3*time.Second // which the lease outlasts
+	sim.Run(t, shape, func(c *sim.Cluster) {
+		b := bench{c, c.Mounts[0].Client()}
+		ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+		b.Must(errors.Join(b.Mounts[1].WriteFile("current", []byte("old")), h.WriteAt(ctx, []byte("head"), 0), h.Sync(ctx)))
+		resume := b.Metas[0].Pause()
+		b.expectErrno("the write in the outage", h.WriteAt(ctx, []byte("body"), 4), syscall.EIO)
+		resume()
+		time.Sleep(5 * time.Second)
+		b.expectErrno("the next write", h.WriteAt(ctx, []byte("tail"), 8), syscall.EIO)
+		b.expectErrno("the close", h.Close(ctx), syscall.EIO)
+		if b.replacesWithRetries() {
+			t.Fatal("the file replaced another")
+		}
+		if overwrite(4, "bodytail")(b); !b.replacesWithRetries() {
+			t.Error("the file replaced no other once it had been written again")
+		}
+	})
+}
