@@ -21,6 +21,8 @@ type pipe struct {
 	bytes    int
 	stalls   int
 	broken   bool
+	// dialled says that from has made the connection.
+	dialled bool
 
 	reader, writer end
 }
@@ -61,7 +63,7 @@ func (p *pipe) closeWriter() {
 }
 
 func (p *pipe) isHeld() bool {
-	return p.stalls > 0 || p.from.pauses > 0 || p.to.pauses > 0 || p.from.net.isCut(p.from, p.to)
+	return p.stalls > 0 || p.from.pauses > 0 || p.to.pauses > 0 || p.from.net.isCut(p.from, p.to) || p.dialled && p.from.net.isClosed(p.from, p.to)
 }
 
 // wait gives up the lock until there is news, or until the given time if there is one.

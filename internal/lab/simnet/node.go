@@ -104,12 +104,13 @@ func (n *Node) tryDial(addr string) (net.Conn, <-chan struct{}, error) {
 	switch {
 	case n.dead:
 		return nil, nil, net.ErrClosed
-	case n.pauses > 0 || l != nil && (l.node.isOff() || n.net.isCut(n, l.node) || n.net.isCut(l.node, n)):
+	case n.pauses > 0 || l != nil && (l.node.isOff() || n.net.isCut(n, l.node) || n.net.isCut(l.node, n) || n.net.isClosed(n, l.node)):
 		return nil, n.net.changed, nil
 	case l == nil || l.closed:
 		return nil, nil, fmt.Errorf("dial %s: %w", addr, syscall.ECONNREFUSED)
 	}
 	there, back := n.net.newPipe(n, l.node), n.net.newPipe(l.node, n)
+	there.dialled = true
 	l.backlog = append(l.backlog, &conn{in: there, out: back})
 	l.arrived.Signal()
 	return &conn{in: back, out: there}, nil, nil

@@ -29,6 +29,7 @@ type Net struct {
 	listeners map[string]*listener // the last one at each address, even if it has closed
 	pipes     map[*pipe]bool       // those that are still being read
 	cuts      map[*path]bool
+	closed    map[*path]bool // from a caller to a port
 	delays    map[*path]time.Duration
 	changed   chan struct{} // closed, and replaced, when a fault begins or ends
 }
@@ -50,6 +51,7 @@ func New() *Net {
 		listeners: map[string]*listener{},
 		pipes:     map[*pipe]bool{},
 		cuts:      map[*path]bool{},
+		closed:    map[*path]bool{},
 		delays:    map[*path]time.Duration{},
 		changed:   make(chan struct{}),
 	}
@@ -65,6 +67,12 @@ func (n *Net) Seed(seed uint64) {
 func (n *Net) Cut(from, to string) (mend func()) {
 	cut := &path{from, to}
 	return n.fault(func() { n.cuts[cut] = true }, func() { delete(n.cuts, cut) })
+}
+
+// ClosePort stops the connections that a caller has made to a server, and makes. Those that the server makes go on working both ways.
+func (n *Net) ClosePort(caller, server string) (open func()) {
+	closed := &path{caller, server}
+	return n.fault(func() { n.closed[closed] = true }, func() { delete(n.closed, closed) })
 }
 
 // Partition cuts every name on one side from every name on the other, both ways.
@@ -145,9 +153,13 @@ func (n *Net) change(fn func()) {
 	}
 }
 
-func (n *Net) isCut(from, to *Node) bool {
-	for cut := range n.cuts {
-		if cut.covers(from, to) {
+func (n *Net) isCut(from, to *Node) bool { return anyCovers(n.cuts, from, to) }
+
+func (n *Net) isClosed(caller, server *Node) bool { return anyCovers(n.closed, caller, server) }
+
+func anyCovers(paths map[*path]bool, from, to *Node) bool {
+	for p := range paths {
+		if p.covers(from, to) {
 			return true
 		}
 	}

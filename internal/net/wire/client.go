@@ -58,6 +58,8 @@ type connection struct {
 	number  uint32
 	waiting map[uint32]waiter // nil once the link has closed
 	watched bool
+	// silent says that a ping has gone unanswered for a pingInterval.
+	silent atomic.Bool
 }
 
 // A waiter is where the answer to a call goes.
@@ -213,19 +215,31 @@ func (c call) wait(ctx context.Context) (payload, error) {
 }
 
 func (c *Client) notify(method uint16, request Message) bool {
+	conn := c.watchedConnection()
+	return conn != nil && conn.link.post(header{kind: kindNotice, method: method}, request)
+}
+
+// Answers reports whether the peer is connected, and answers pings. It never waits, so ask regularly.
+func (c *Client) Answers() bool {
+	conn := c.watchedConnection()
+	return conn != nil && !conn.silent.Load()
+}
+
+// watchedConnection returns nil unless the connection is up.
+func (c *Client) watchedConnection() *connection {
 	conn := c.connection()
 	select {
 	case <-conn.ready:
 	default:
-		return false
+		return nil
 	}
 	if conn.err != nil || conn.link.ctx.Err() != nil {
-		return false
+		return nil
 	}
 	conn.mu.Lock()
+	defer conn.mu.Unlock()
 	conn.ensureWatched()
-	conn.mu.Unlock()
-	return conn.link.post(header{kind: kindNotice, method: method}, request)
+	return conn
 }
 
 func (conn *connection) expect(w waiter) (number uint32, ok bool) {
@@ -307,10 +321,12 @@ func (conn *connection) watch() {
 		}
 		if !conn.link.heard.Swap(false) {
 			quiet++
+			conn.silent.Store(quiet > 1)
 			conn.link.post(header{kind: kindPing}, &Empty{})
 			continue
 		}
 		quiet = 0
+		conn.silent.Store(false)
 		conn.mu.Lock()
 		idle := len(conn.waiting) == 0
 		conn.watched = !idle

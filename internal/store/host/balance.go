@@ -11,7 +11,7 @@ import (
 	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
-// Leads leave the servers that the roster prefers for two reasons. A server that is slow beside the others counts as unwell, and gives up all.
+// Leads leave the servers that the roster prefers for two reasons. A server that is slow beside the others gives up all.
 // One that is much busier than another passes on all but its busiest partition. A partition's *load* is the bytes a second that its log takes,
 // which every replica sees, so that a new leader knows it at once.
 
@@ -90,7 +90,7 @@ func (n *node) weigh(own speed.Reading) {
 	}
 	why := own.WhySlow(others)
 	if why != "" {
-		if n.beUnwellFor(noticeLasts); !n.isSlow {
+		if n.ail(slow, noticeLasts); !n.isSlow {
 			n.Log.Info("this server is slow beside the others, so it gives up its leads", "why", why)
 		}
 	}

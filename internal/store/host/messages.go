@@ -84,7 +84,7 @@ type report struct {
 	Claims []claim
 	// Hears is how many other servers it hears from.
 	Hears int
-	// Full means that the disk is short of room, and Unwell that the server should not lead.
+	// Full means that the disk is short of room, and Unwell that the server is not to be offered leads.
 	Full, Unwell bool
 	// Ends has the last entry of each replica in Held, or zero while that is not known.
 	Ends []raftlog.Position
@@ -99,6 +99,10 @@ type report struct {
 	Sizes      []int64
 	// Mark is the newest on its disk, or zero. See disk_outsiders.go.
 	Mark uint64
+	// Ailment says why it is Unwell, and HeardLeaders has the servers that it hears leading. See health.go.
+	// Nothing is safe because of them, so they do not wait for level 2.
+	Ailment      uint8
+	HeardLeaders []uint16
 }
 
 // A claim says that a replica leads its partition.

@@ -1848,8 +1848,8 @@ func (z *question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, z.RosterVersion)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
 	for za0001 := range z.Held {
@@ -1883,6 +1883,11 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Sizes[za0004])
 	}
 	o = msgp.AppendUint64(o, z.Mark)
+	o = msgp.AppendUint8(o, z.Ailment)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.HeardLeaders)))
+	for za0005 := range z.HeardLeaders {
+		o = msgp.AppendUint16(o, z.HeardLeaders[za0005])
+	}
 	return
 }
 
@@ -2067,6 +2072,39 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Ailment, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ailment")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HeardLeaders")
+			return
+		}
+		if zb0006 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.HeardLeaders) >= int(zb0006) {
+			z.HeardLeaders = (z.HeardLeaders)[:zb0006]
+		} else {
+			z.HeardLeaders = make([]uint16, zb0006)
+		}
+		for za0005 := range z.HeardLeaders {
+			z.HeardLeaders[za0005], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HeardLeaders", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2089,7 +2127,7 @@ func (z *report) Msgsize() (s int) {
 	for za0003 := range z.Ends {
 		s += z.Ends[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Int64Size)) + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Int64Size)) + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.HeardLeaders) * (msgp.Uint16Size))
 	return
 }
 

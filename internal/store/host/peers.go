@@ -3,7 +3,6 @@ package host
 import (
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -19,10 +18,6 @@ import (
 const (
 	// An envelope leaves early once its entries come to envelopeBytes.
 	envelopeBytes = 1 << 20
-	// stallTimeout is how long a sync may take before the server gives up its leads.
-	stallTimeout = second
-	// A disk is hung once a read or a sync has taken hangTime.
-	hangTime = 5 * time.Second
 	// A server must be well for its probation before it is handed leads. Each
 	// relapse lengthens it, so one that flaps is soon left alone.
 	minProbation = 2 * second
@@ -39,12 +34,14 @@ type peer struct {
 	prober prober
 	// back is the connection that it dialled, if notices go to it that way. See hearOver.
 	back atomic.Pointer[wire.Back]
+	// sending admits the snapshots that may be streamed to it at once, so a peer that takes none holds up no other.
+	sending chan struct{}
 
 	// The rest belongs to the loop.
 
 	report               report
 	heardAt, heardBackAt tick
-	up                   bool
+	up, isCallable       bool
 	// forked means that it has, or may have, seen another history of a third server than this one has.
 	forked bool
 	// wellSince is when it last came up with a working disk, or zero while it is unwell.
@@ -64,8 +61,9 @@ func (n *node) peer(id roster.ServerID) *peer {
 }
 
 // hearOver has two servers share the connection that the one with the lower ID dialled, for as long as its reports come over that.
+// Calls need this server's own connection, so a peer that cannot be called must not go on hearing it. It would take itself for sound.
 func (p *peer) hearOver(back *wire.Back, id roster.ServerID, now tick) {
-	if back != nil && id < p.us {
+	if back != nil && id < p.us && p.isCallable {
 		p.back.Store(back)
 		p.heardBackAt = now
 	}
@@ -80,7 +78,8 @@ func notify[Notice any](p *peer, method wire.Method[Notice, wire.Empty], notice 
 }
 
 func (p *peer) judge(now, patience tick) {
-	if now-p.heardBackAt > patience/2 {
+	p.isCallable = p.client.Answers()
+	if now-p.heardBackAt > patience/2 || !p.isCallable {
 		p.back.Store(nil)
 	}
 	p.up = now-p.heardAt < patience
@@ -118,48 +117,6 @@ func (n *node) isAlive(p paddock.Partition, replica uint64) bool {
 	return n.isUp(roster.ServerOf(replica)) && n.heldBy(roster.ServerOf(replica), p) == replica
 }
 
-// judgePeers runs at each tick.
-func (n *node) judgePeers() {
-	most := 0
-	n.hears = 0
-	for _, peer := range *n.peers.Load() {
-		if peer == nil {
-			continue
-		}
-		peer.nextProbe(0)
-		if peer.judge(n.now, n.patience); peer.up {
-			n.hears, most = n.hears+1, max(most, peer.report.Hears)
-		}
-	}
-	if n.hears >= most {
-		n.heardAllAt = n.now
-	}
-}
-
-// isUnwell reports whether another server would make a better leader: this one's
-// disk has stalled, or it cannot hear a server that others can. Raft would let it
-// lead on, while transactions that need both servers waited for the cut to heal.
-func (n *node) isUnwell() bool {
-	return n.hasSyncedLongerThan(max(stallTimeout, n.patience)) || n.now-n.heardAllAt > n.patience || n.now < n.unwellUntil || n.isHung()
-}
-
-func (n *node) isHung() bool {
-	return n.hasSyncedLongerThan(tick(hangTime/tickInterval)) || n.disk.LongestRead() > hangTime
-}
-
-// hasSyncedLongerThan reports whether the present sync of the log, or else of the note, has lasted more than the limit.
-func (n *node) hasSyncedLongerThan(limit tick) bool {
-	return n.syncing.Load() && n.now-n.syncBeganAt > limit && (!n.awaitsOnlyNote.Load() || n.hasNotedLongerThan(time.Duration(limit)*tickInterval))
-}
-
-func (n *node) beUnwellFor(ticks tick) { n.unwellUntil = max(n.unwellUntil, n.now+ticks) }
-
-// StandAside makes this server count as unwell for that long.
-func (h *Host) StandAside(length time.Duration) {
-	n := h.node.Load()
-	n.post(func() { n.beUnwellFor(tick(length / tickInterval)) })
-}
-
 // adopt takes up a roster if it is newer, and saves it so that a restart can find the other servers.
 func (n *node) adopt(r *roster.Roster) {
 	if r.Version <= n.roster.Version || len(r.Placement) != len(n.slots) {
@@ -186,7 +143,7 @@ func (n *node) useRoster(r *roster.Roster) {
 		} else if known != nil && known.us == n.self && known.addr == server.Addr && known.name == server.Name {
 			peers[id] = known
 		} else {
-			peers[id] = &peer{us: n.self, name: server.Name, addr: server.Addr, client: n.Pool.To(server.Addr), heardAt: longAgo, probation: minProbation}
+			peers[id] = &peer{us: n.self, name: server.Name, addr: server.Addr, client: n.Pool.To(server.Addr), heardAt: longAgo, probation: minProbation, sending: make(chan struct{}, 2)}
 		}
 	}
 	n.peers.Store(&peers)
@@ -273,7 +230,9 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 }
 
 func (n *node) report() *report {
-	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, Unwell: n.isUnwell(), Hung: n.isHung()}
+	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, HeardLeaders: n.heardLeaders()}
+	own := n.ailment()
+	r.Ailment, r.Unwell, r.Hung = uint8(own), own != sound, own == hung
 	r.WantsAttestations, r.WantedPatience = n.now < n.askUntil, n.wantedPatience.Load()
 	r.SpareBytes, r.Sizes, r.Mark = n.spareBytes.Load(), n.replicaSizes(), n.reportedMark()
 	if !n.started {

@@ -124,7 +124,7 @@ func (g *group) watchApplier() {
 	if steps := g.applierSteps.Load(); steps%2 == 0 || steps != g.seenSteps {
 		g.seenSteps, g.applierMovedAt = steps, n.now
 	} else if n.now-g.applierMovedAt > applyStallTimeout {
-		n.beUnwellFor(second)
+		n.ail(stalled, second)
 	}
 }
 

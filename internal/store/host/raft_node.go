@@ -77,9 +77,7 @@ type node struct {
 	// written is rung when the log has grown.
 	written wait.Bell
 	notekeeping
-	// sending admits the snapshots that may be streamed at once.
-	sending chan struct{}
-	saves   saves
+	saves saves
 
 	slots  []slot
 	peers  atomic.Pointer[[]*peer] // by ServerID; nil for this server and removed ones
@@ -115,11 +113,7 @@ type node struct {
 	// logWrites wait for the next sync. The last one began at syncBeganAt.
 	logWrites   []logWrite
 	syncBeganAt tick
-	// hears counts the peers that are up. At heardAllAt, none of them heard more.
-	hears      int
-	heardAllAt tick
-	// unwellUntil is when the server may lead again, for all that beUnwellFor has been told.
-	unwellUntil tick
+	health
 	// handedOverAt is when this server last gave away a lead that it was fit to keep.
 	handedOverAt tick
 	// announce asks for a report at the end of this turn.
@@ -136,7 +130,7 @@ func newNode(h *Host, d *disk.Disk, behind bool, o *order) (*node, error) {
 	n := &node{
 		Host: h, disk: d, behind: behind, order: o, patience: electionTimeout, stopped: make(chan struct{}),
 		inbox: newMailbox[func()](), syncs: make(chan []logWrite, 1),
-		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), written: wait.NewBell(), sending: make(chan struct{}, 2),
+		vouched: wait.NewBell(), rosterChanged: wait.NewBell(), written: wait.NewBell(),
 		balance: newBalance(partitions), slots: make([]slot, partitions), replace: wait.NewBell(), wantsRoom: wait.NewBell(), marked: make(chan struct{}),
 	}
 	n.unnoted, n.reseat, n.raises = wait.NewBell(), wait.NewBell(), make(chan chan uint64)

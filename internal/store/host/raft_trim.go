@@ -77,7 +77,7 @@ func (g *group) isAwaited(index uint64) (awaited bool) {
 	hasRoom := g.excessBytes() < (catchUpFactor-1)*n.logBytes && extraBytes < spareBytes
 	isWell := func(replica uint64) bool {
 		peer := n.peer(roster.ServerOf(replica))
-		return n.isAlive(g.partition, replica) && (peer == nil || !peer.report.Unwell)
+		return n.isAlive(g.partition, replica) && (peer == nil || peer.report.ailment().takesEntries())
 	}
 	for replica := range g.streams {
 		awaited = awaited || extraBytes < spareBytes || isWell(replica)

@@ -36,7 +36,7 @@ var errUnwanted = errors.New("snapshot is not wanted")
 // under way then stands for both. Two would each spoil the other's arrival, and be retried for ever.
 func (g *group) sendSnapshot(to uint64) {
 	n, peer := g.node, g.node.peer(roster.ServerOf(to))
-	if peer == nil {
+	if peer == nil || peer.report.Hung {
 		g.raw.ReportSnapshot(to, raft.SnapshotFailure)
 		return
 	}
@@ -63,8 +63,8 @@ func (g *group) sendSnapshot(to uint64) {
 
 func (n *node) stream(ctx context.Context, peer *peer, to uint64, c chunk) error {
 	select {
-	case n.sending <- struct{}{}:
-		defer func() { <-n.sending }()
+	case peer.sending <- struct{}{}:
+		defer func() { <-peer.sending }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}

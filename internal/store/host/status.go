@@ -46,10 +46,12 @@ type MemberStatus struct {
 	Hung bool
 	// NoteHung means the same of the storage of its note. Only the server itself knows it.
 	NoteHung bool
+	// Deaf means that it is heard, and hears no other server.
+	Deaf bool
 }
 
 // Works reports whether the server can keep a replica.
-func (m *MemberStatus) Works() bool { return m.Up && !m.Hung }
+func (m *MemberStatus) Works() bool { return m.Up && !m.Hung && !m.Deaf }
 
 // A PartitionStatus describes a partition. Servers are given by name.
 type PartitionStatus struct {
@@ -95,6 +97,7 @@ func (n *node) status() *Status {
 			status.noteSpace(m.Name, n.spareBytes.Load(), n.replicaSizes())
 		} else if m.Up {
 			m.Waiting, m.Full, m.Hung = len(peer.report.Held) == 0, peer.report.Full, peer.report.Hung
+			m.Deaf = peer.report.Hears == 0
 			status.noteSpace(m.Name, peer.report.SpareBytes, peer.report.Sizes)
 		}
 		if !server.Removed {

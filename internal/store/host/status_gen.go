@@ -14,9 +14,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *MemberStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 13
 	// string "Name"
-	o = append(o, 0x8c, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x8d, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Addr"
 	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
@@ -54,6 +54,9 @@ func (z *MemberStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "NoteHung"
 	o = append(o, 0xa8, 0x4e, 0x6f, 0x74, 0x65, 0x48, 0x75, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.NoteHung)
+	// string "Deaf"
+	o = append(o, 0xa4, 0x44, 0x65, 0x61, 0x66)
+	o = msgp.AppendBool(o, z.Deaf)
 	return
 }
 
@@ -164,6 +167,12 @@ func (z *MemberStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "NoteHung")
 				return
 			}
+		case "Deaf":
+			z.Deaf, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deaf")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -182,7 +191,7 @@ func (z *MemberStatus) Msgsize() (s int) {
 	for za0001 := range z.Awaits {
 		s += msgp.StringPrefixSize + len(z.Awaits[za0001])
 	}
-	s += 11 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 9 + msgp.BoolSize
+	s += 11 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize
 	return
 }
 

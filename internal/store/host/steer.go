@@ -23,13 +23,15 @@ const (
 // that the roster asks for. A replica joins as a learner and votes once it has
 // caught up, and only then does another leave. If it replaces one whose server lost
 // its disk, that one leaves just before it votes.
+//
+// Giving way comes first, since an ailing leader may be unable to apply its own change of members.
 func (g *group) steer() {
-	if g.log.Progress.Applied.Index < g.members().Index || g.node.now%2 != 0 || g.raw.BasicStatus().LeadTransferee != raft.None {
+	if g.node.now%2 != 0 || g.raw.BasicStatus().LeadTransferee != raft.None || g.yieldLead() || g.log.Progress.Applied.Index < g.members().Index {
 		return
 	}
 	fit := g.fitness()
 	if !g.enlist() && !g.settleLearners(fit) && !g.dismiss(fit) {
-		g.considerHandingOver(fit)
+		g.considerBalance(fit)
 	}
 }
 
@@ -41,10 +43,10 @@ func (g *group) fitness() func(uint64) bool {
 
 // giveWayUnbegun runs at each tick of a leader whose term has not begun.
 func (g *group) giveWayUnbegun() {
-	if !g.node.isUnwell() {
+	if g.node.ailment() <= missesFollower {
 		g.unwellTicks = 0
 	} else if g.unwellTicks++; g.unwellTicks > unbegunPatience && g.raw.BasicStatus().LeadTransferee == raft.None {
-		g.considerHandingOver(g.fitness())
+		g.yieldLead()
 	}
 }
 
@@ -113,20 +115,43 @@ func (g *group) dismiss(fit func(uint64) bool) bool {
 	return true
 }
 
-// considerHandingOver gives the lead to a server that would do better, once that is to be trusted, or to anyone who is well if this one is not.
-func (g *group) considerHandingOver(fit func(uint64) bool) {
+// candidates returns the other voters that could take the lead, in the roster's order.
+func (g *group) candidates(fit func(uint64) bool) (all []candidate) {
 	n := g.node
 	for _, server := range n.roster.Placement[g.partition] {
-		peer, replica := n.peer(server), n.heldBy(server, g.partition)
-		if peer == nil || !fit(replica) || !slices.Contains(g.members().Voters, replica) {
-			continue
+		if peer, replica := n.peer(server), n.heldBy(server, g.partition); peer != nil && fit(replica) && slices.Contains(g.members().Voters, replica) {
+			all = append(all, candidate{server, peer.report.ailment(), peer.isTrusted(n.now)})
 		}
-		if n.isUnwell() && peer.wellSince != 0 || peer.isTrusted(n.now) && n.isBetterLedBy(g.partition, server) && g.isGoodTimeToBalance() {
-			n.noteMove(g.partition, server)
-			g.handLeadTo(replica)
+	}
+	return all
+}
+
+// yieldLead reports whether the lead is being handed to a server that is better off.
+func (g *group) yieldLead() bool {
+	own := g.node.ailment()
+	if own == sound {
+		return false
+	}
+	to := successor(own, g.candidates(g.fitness()))
+	if to != 0 {
+		g.handOver(to)
+	}
+	return to != 0
+}
+
+// considerBalance gives the lead to a server that would do better, once that is to be trusted.
+func (g *group) considerBalance(fit func(uint64) bool) {
+	for _, c := range g.candidates(fit) {
+		if c.isTrusted && g.node.isBetterLedBy(g.partition, c.server) && g.isGoodTimeToBalance() {
+			g.handOver(c.server)
 			return
 		}
 	}
+}
+
+func (g *group) handOver(to roster.ServerID) {
+	g.node.noteMove(g.partition, to)
+	g.handLeadTo(g.node.heldBy(to, g.partition))
 }
 
 func (g *group) isGoodTimeToBalance() bool {
