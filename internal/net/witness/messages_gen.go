@@ -1214,8 +1214,8 @@ func (z *statement) Msgsize() (s int) {
 func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// check for omitted fields
-	zb0001Len := uint32(9)
-	var zb0001Mask uint16 /* 9 bits */
+	zb0001Len := uint32(10)
+	var zb0001Mask uint16 /* 10 bits */
 	_ = zb0001Mask
 	if z.Format == 0 {
 		zb0001Len--
@@ -1241,9 +1241,13 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Format1Seen == nil {
+	if z.Overheard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
+	}
+	if z.Format1Seen == nil {
+		zb0001Len--
+		zb0001Mask |= 0x200
 	}
 	// variable map header, size zb0001Len
 	o = append(o, 0x80|uint8(zb0001Len))
@@ -1309,12 +1313,24 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Abandoned)
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
+			// string "Overheard"
+			o = append(o, 0xa9, 0x4f, 0x76, 0x65, 0x72, 0x68, 0x65, 0x61, 0x72, 0x64)
+			o = msgp.AppendMapHeader(o, uint32(len(z.Overheard)))
+			for za0008, za0009 := range z.Overheard {
+				o = msgp.AppendString(o, za0008)
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, za0009.Boot)
+				o = msgp.AppendUint64(o, za0009.Count)
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Recorded"
 			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64, 0x65, 0x64)
 			o = msgp.AppendMapHeader(o, uint32(len(z.Format1Seen)))
-			for za0008, za0009 := range z.Format1Seen {
-				o = msgp.AppendString(o, za0008)
-				o = msgp.AppendUint64(o, za0009)
+			for za0010, za0011 := range z.Format1Seen {
+				o = msgp.AppendString(o, za0010)
+				o = msgp.AppendUint64(o, za0011)
 			}
 		}
 	}
@@ -1512,37 +1528,95 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Abandoned")
 				return
 			}
-		case "Recorded":
+		case "Overheard":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Format1Seen")
+				err = msgp.WrapError(err, "Overheard")
 				return
 			}
 			if zb0007 > z2c18a699limitMaps {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if z.Format1Seen == nil {
-				z.Format1Seen = make(map[string]uint64, zb0007)
-			} else if len(z.Format1Seen) > 0 {
-				clear(z.Format1Seen)
+			if z.Overheard == nil {
+				z.Overheard = make(Recorded, zb0007)
+			} else if len(z.Overheard) > 0 {
+				clear(z.Overheard)
 			}
 			for zb0007 > 0 {
-				var za0009 uint64
+				var za0009 Mark
 				zb0007--
 				var za0008 string
 				za0008, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "Overheard")
+					return
+				}
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Overheard", za0008)
+					return
+				}
+				for zb0008 > 0 {
+					za0009.Boot, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Overheard", za0008, "Boot")
+						return
+					}
+					if zb0008--; zb0008 == 0 {
+						break
+					}
+					za0009.Count, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Overheard", za0008, "Count")
+						return
+					}
+					if zb0008--; zb0008 == 0 {
+						break
+					}
+					for ; zb0008 > 0; zb0008-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+				z.Overheard[za0008] = za0009
+			}
+		case "Recorded":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Format1Seen")
+				return
+			}
+			if zb0009 > z2c18a699limitMaps {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.Format1Seen == nil {
+				z.Format1Seen = make(map[string]uint64, zb0009)
+			} else if len(z.Format1Seen) > 0 {
+				clear(z.Format1Seen)
+			}
+			for zb0009 > 0 {
+				var za0011 uint64
+				zb0009--
+				var za0010 string
+				za0010, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "Format1Seen")
 					return
 				}
-				za0009, bts, err = msgp.ReadUint64Bytes(bts)
+				za0011, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Format1Seen", za0008)
+					err = msgp.WrapError(err, "Format1Seen", za0010)
 					return
 				}
-				z.Format1Seen[za0008] = za0009
+				z.Format1Seen[za0010] = za0011
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -1582,11 +1656,18 @@ func (z *testimony) Msgsize() (s int) {
 			}
 		}
 	}
-	s += 7 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.MapHeaderSize
-	if z.Format1Seen != nil {
-		for za0008, za0009 := range z.Format1Seen {
+	s += 7 + msgp.Uint64Size + 10 + msgp.BoolSize + 10 + msgp.MapHeaderSize
+	if z.Overheard != nil {
+		for za0008, za0009 := range z.Overheard {
 			_ = za0009
-			s += msgp.StringPrefixSize + len(za0008) + msgp.Uint64Size
+			s += msgp.StringPrefixSize + len(za0008) + 1 + msgp.Uint64Size + msgp.Uint64Size
+		}
+	}
+	s += 9 + msgp.MapHeaderSize
+	if z.Format1Seen != nil {
+		for za0010, za0011 := range z.Format1Seen {
+			_ = za0011
+			s += msgp.StringPrefixSize + len(za0010) + msgp.Uint64Size
 		}
 	}
 	return

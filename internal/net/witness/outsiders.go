@@ -2,32 +2,68 @@ package witness
 
 import (
 	"context"
+	"maps"
 	"slices"
 )
 
-// An *outsider* is a metadata server of another fixed set, or a spare. It has no seat, so no change waits for it, and a set and the
-// block servers make a quorum by themselves. But the set may have gone back whole, and the outsiders are then left to know that.
+// An *outsider* is a metadata server that has no seat: one of another fixed set, a spare, or one beyond the number of seats.
+// No change waits for it. But a server may have gone back with all its witnesses, and the outsiders are then left to know that.
 //
 // So they keep the marks that they overhear, and a start asks them too. It tells them nothing, and takes only its own mark from them:
-// they keep no lineage of this set's servers, so neither side could tell a mark of an abandoned history from a later one.
+// they keep no lineage, so neither side could tell a mark of an abandoned history from a later one.
+//
+// A start cannot wait for them all. So they also keep each server's last recorded mark, which names its boot, and show that to its next boot.
 
-// Overhear records marks that their own servers have reported in that incarnation. Each must be on its server's disk already.
-func (w *Witness) Overhear(ctx context.Context, incarnation uint64, marks map[string]uint64) error {
-	_, err := w.exchange(ctx, &statement{Testimony: testimony{Incarnation: incarnation, Marks: marks}})
+// Overhear records what servers have reported of themselves in that incarnation: the marks on their disks, and the recorded ones.
+// One of those that names another boot than the last must follow that boot's verdict on the last.
+func (w *Witness) Overhear(ctx context.Context, incarnation uint64, marks map[string]uint64, recorded Recorded) error {
+	_, err := w.update(ctx, func(t *testimony) bool {
+		rose := t.absorb(&statement{Testimony: testimony{Incarnation: incarnation, Marks: marks}})
+		if t.Incarnation != incarnation || len(recorded) == 0 {
+			return rose
+		}
+		next := Recorded{}
+		maps.Copy(next, t.Overheard)
+		maps.Copy(next, recorded)
+		t.Overheard = next
+		return true
+	})
 	return err
 }
 
-// hearOutsider is hear for an outsider's answer.
-func (p *Panel) hearOutsider(said *testimony) {
-	p.known.absorb(&statement{Testimony: testimony{Founding: said.Founding, Incarnation: said.Incarnation, Marks: map[string]uint64{p.name: said.Marks[p.name]}}})
+// Overheard returns the server's last recorded mark, if this witness has only overheard it. A seat has it in View.Seen.
+func (w *Witness) Overheard(server string) Mark {
+	known := w.latest.Load()
+	if _, isSeated := known.Seen[server]; isSeated || known.Abandoned {
+		return Mark{}
+	}
+	return known.Overheard[server]
 }
 
-// hasLeftSet reports whether one of those that have answered cannot have gone back with the set, if the panel needs such a one.
+// OwnMark returns the last recorded mark of this witness's own server. It is zero before SpeakFor, and has only its boot at first.
+func (w *Witness) OwnMark() Mark {
+	if s := w.self.Load(); s != nil {
+		return s.mark()
+	}
+	return Mark{}
+}
+
+// hearOutsider is hear for an outsider's answer.
+func (p *Panel) hearOutsider(addr string, said *testimony) {
+	p.known.absorb(&statement{Testimony: testimony{Founding: said.Founding, Incarnation: said.Incarnation, Marks: map[string]uint64{p.name: said.Marks[p.name]}}})
+	p.remembers[addr] = said.Marks[p.name] > 0
+}
+
+// hasLeftSet reports whether those that have answered are unlikely to have gone back with the set, if the panel needs such ones.
+// One outsider may well have, and an empty one knows nothing. So it takes a majority of another set that remembers this server, or all of that set.
 func (p *Panel) hasLeftSet(answered map[string]bool) bool {
 	for addr, counts := range answered {
-		if counts && (p.outlived[addr] || slices.Contains(p.Outsiders, addr)) {
+		if counts && p.outlived[addr] {
 			return true
 		}
 	}
-	return !p.AwaitsOutsider
+	return len(p.OtherSets) == 0 || slices.ContainsFunc(p.OtherSets, func(set []string) bool {
+		return 2*count(set, func(addr string) bool { return answered[addr] && p.remembers[addr] }) > len(set) ||
+			count(set, func(addr string) bool { return answered[addr] }) == len(set)
+	})
 }

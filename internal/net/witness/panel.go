@@ -42,7 +42,9 @@ type Panel struct {
 	rivals map[string]bool
 	// outlived has the witnesses whose processes have run since this server last did.
 	outlived map[string]bool
-	missing  atomic.Pointer[[]string]
+	// remembers has the outsiders that have a mark of this server.
+	remembers map[string]bool
+	missing   atomic.Pointer[[]string]
 	// Peers are the addresses of the metadata servers that have seats. They may change
 	// between calls, a few at a time, since every call tells them all every mark.
 	Peers []string
@@ -50,9 +52,9 @@ type Panel struct {
 	OtherPeers [][]string
 	// Neighbours are the addresses of the witnesses in this server's failure domain. See neighbours.go.
 	Neighbours []string
-	// Outsiders are the addresses of servers that have no seat, and are only asked. If AwaitsOutsider, Judge waits for one. See outsiders.go.
-	Outsiders      []string
-	AwaitsOutsider bool
+	// Outsiders are the addresses of servers that have no seat, and are only asked. Judge waits for most of one of the OtherSets of them. See outsiders.go.
+	Outsiders []string
+	OtherSets [][]string
 	// Own, if not nil, is this server's witness. It has no seat, but its disk says which founding the server belongs to.
 	Own *Witness
 	// Foreign, if not nil, is called with the address of a witness that belongs to another, and so counts as down.
@@ -61,7 +63,7 @@ type Panel struct {
 
 // NewPanel returns the panel of the named server, given the addresses of the block servers.
 func NewPanel(pool *wire.Pool, name string, blocks []string) *Panel {
-	return &Panel{pool: pool, name: name, blocks: blocks, outlived: map[string]bool{}, known: testimony{Marks: map[string]uint64{}}}
+	return &Panel{pool: pool, name: name, blocks: blocks, outlived: map[string]bool{}, remembers: map[string]bool{}, known: testimony{Marks: map[string]uint64{}}}
 }
 
 // AlsoSeat names a second choice of block servers, which a Recorder may use instead of the first.
@@ -116,11 +118,11 @@ func (p *Panel) Forget(ctx context.Context) error {
 		p.known.Marks = map[string]uint64{p.name: p.Highest()}
 	}
 	_, err := p.Own.update(ctx, func(t *testimony) bool {
-		had := t.Abandoned || len(t.Seen) > 0
+		had := t.Abandoned || len(t.Seen) > 0 || len(t.Overheard) > 0
 		if p.abandoned && !t.Abandoned {
 			t.Marks = map[string]uint64{}
 		}
-		t.Seen, t.Lineages, t.Abandoned = nil, nil, false
+		t.Seen, t.Overheard, t.Lineages, t.Abandoned = nil, nil, nil, false
 		return had
 	})
 	return err
@@ -202,7 +204,7 @@ func (p *Panel) hear(ctx context.Context, a answer) bool {
 		return false
 	}
 	if slices.Contains(p.Outsiders, a.addr) {
-		p.hearOutsider(&a.said.Testimony)
+		p.hearOutsider(a.addr, &a.said.Testimony)
 		return true
 	}
 	p.abandoned, p.outlived[a.addr] = p.abandoned || a.said.Abandons, a.said.Outlived

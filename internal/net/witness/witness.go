@@ -46,7 +46,7 @@ func (t *testimony) absorb(told *statement) (rose bool) {
 		t.Founding, rose = other.Founding, true
 	}
 	if other.Incarnation > t.Incarnation {
-		t.Incarnation, t.Marks, t.Lineages, rose = other.Incarnation, map[string]uint64{}, nil, true
+		t.Incarnation, t.Marks, t.Lineages, t.Overheard, rose = other.Incarnation, map[string]uint64{}, nil, nil, true
 	}
 	tookMark := t.takeRecorded(told)
 	tookLineage := t.takeLineage(told)

@@ -41,10 +41,10 @@ func (n *node) judgeDisk(ctx context.Context, found past) diskKind {
 	n.panel.Recall(found.incarnation, found.mark)
 	isOld := false
 	n.consult(ctx, func(ctx context.Context) (err error) {
-		outsiders, areVital := n.outsiders()
-		n.panel.Outsiders, n.panel.Neighbours, n.panel.AwaitsOutsider = outsiders, nil, false
+		outsiders, otherSets := n.outsiders()
+		n.panel.Outsiders, n.panel.Neighbours, n.panel.OtherSets = outsiders, nil, nil
 		if !n.isEvidentlyOld(found) && n.order.restore == nil { // only a disk that may be believed needs sure witnesses
-			n.panel.Neighbours, n.panel.AwaitsOutsider = n.neighbours(), areVital
+			n.panel.Neighbours, n.panel.OtherSets = n.neighbours(), otherSets
 		}
 		isOld, err = n.panel.Judge(ctx, found.lineage, found.mark)
 		return err
@@ -64,7 +64,7 @@ func (n *node) judgeDisk(ctx context.Context, found past) diskKind {
 
 // isEvidentlyOld reports whether the disk is known not to be the latest, whatever the witnesses say.
 func (n *node) isEvidentlyOld(found past) bool {
-	return found.mark == 0 || n.behind || n.highWater.Load().outdates(found, n.Origin()) || n.isCopy()
+	return found.mark == 0 || found.wentBack || n.behind || n.highWater.Load().outdates(found, n.Origin()) || n.isCopy()
 }
 
 // giveUpHistory keeps a copy of an abandoned disk, unless a restore was declared. The others may have gone back by mistake.

@@ -38,9 +38,7 @@ func (n *node) keepMark() error {
 		return err
 	}
 	n.workers.Go(n.keepHighWater)
-	if n.Founding.OnSets {
-		n.workers.Go(n.keepOverheard)
-	}
+	n.workers.Go(n.keepOverheard)
 	n.workers.Go(func() {
 		n.panel.Own.KeepIntroduced(n.ctx, n.Pool, func() []string { return slices.Concat(n.witnessesWithout(nil), n.BlockServers, n.SpreadBlockServers) })
 	})
@@ -93,16 +91,17 @@ func (n *node) raiseMark() (uint64, error) {
 
 // A past is what a disk says of where it has been.
 type past struct {
-	incarnation, mark uint64
-	lineage           witness.Lineage
-	restoring         bool
+	incarnation, mark   uint64
+	lineage             witness.Lineage
+	restoring, wentBack bool
 }
 
 func (n *node) loadPast() (found past, _ error) {
-	stored := make(disk.Numbers, 3)
+	stored := make(disk.Numbers, 4)
 	log := n.disk.Log
-	err := errors.Join(disk.Load(log, incarnationKey, stored[:1]), disk.Load(log, markKey, stored[1:2]), disk.Load(log, restoringKey, stored[2:]), disk.Load(log, lineageKey, &found.lineage))
-	found.incarnation, found.mark, found.restoring = stored[0], stored[1], stored[2] != 0
+	err := errors.Join(disk.Load(log, incarnationKey, stored[:1]), disk.Load(log, markKey, stored[1:2]), disk.Load(log, restoringKey, stored[2:3]),
+		disk.Load(log, wentBackKey, stored[3:]), disk.Load(log, lineageKey, &found.lineage))
+	found.incarnation, found.mark, found.restoring, found.wentBack = stored[0], stored[1], stored[2] != 0, stored[3] != 0
 	return found, err
 }
 
@@ -162,6 +161,7 @@ func (n *node) boot(ctx context.Context, found past, batch *pebble.Batch) error 
 	batch.Set(markKey, disk.Encode(disk.Numbers{mark}), nil)
 	batch.Set(lineageKey, disk.Encode(lineage), nil)
 	batch.Set(incarnationKey, disk.Encode(disk.Numbers{n.incarnation.Load()}), nil)
+	batch.Delete(wentBackKey, nil)
 	batch.Delete(excusedKey(0), nil)
 	batch.Delete(excusedKey(1), nil)
 	if err := n.disk.Log.Commit(batch, pebble.Sync); err != nil {

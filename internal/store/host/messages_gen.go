@@ -1026,8 +1026,8 @@ func (z *endings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint64(o, z.Founding)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
@@ -1094,6 +1094,21 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Renumbered", za0003)
 			return
 		}
+	}
+	o, err = z.Recorded.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Recorded")
+		return
+	}
+	o, err = z.Overheard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Overheard")
+		return
+	}
+	o, err = z.Reached.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reached")
+		return
 	}
 	return
 }
@@ -1330,6 +1345,30 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Recorded.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recorded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Overheard.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Overheard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Reached.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reached")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1344,7 +1383,7 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *envelope) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.From.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + z.From.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Messages {
 		s += z.Messages[za0001].Msgsize()
 	}
@@ -1366,6 +1405,7 @@ func (z *envelope) Msgsize() (s int) {
 	for za0003 := range z.Renumbered {
 		s += z.Renumbered[za0003].Msgsize()
 	}
+	s += z.Recorded.Msgsize() + z.Overheard.Msgsize() + z.Reached.Msgsize()
 	return
 }
 

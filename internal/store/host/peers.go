@@ -42,6 +42,8 @@ type peer struct {
 	report               report
 	heardAt, heardBackAt tick
 	up, isCallable       bool
+	// reached is the last mark that it has shown, of those that this server has not lost.
+	reached witness.Mark
 	// forked means that it has, or may have, seen another history of a third server than this one has.
 	forked bool
 	// wellSince is when it last came up with a working disk, or zero while it is unwell.
@@ -205,6 +207,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 	e := &envelope{Founding: n.fingerprint, From: n.self, Messages: to.outbox, Report: news, Attested: n.untold, Origin: uint64(n.Origin())}
 	view := n.panel.Own.View()
 	e.Incarnation, e.Seen = n.incarnation.Load(), view.Seen[to.name]
+	e.Recorded, e.Overheard, e.Reached = n.panel.Own.OwnMark(), n.overheardOf(to), to.reached
 	e.WholeView = !to.up || news != nil && n.now%second == 0
 	if e.WholeView {
 		e.View, e.Renumbered = view, n.roster.Renumbered()
@@ -279,6 +282,9 @@ func (n *node) receive(e *envelope, back *wire.Back) {
 	if from == nil || e.Addr != "" && e.Addr != from.addr && e.RosterVersion < n.roster.Version {
 		return
 	}
+	if !n.passesOutsider(from, e) {
+		return
+	}
 	if view := n.panel.Own.View(); e.WholeView {
 		from.forked = view.Forks(e.View)
 	} else if !from.up {
@@ -299,7 +305,7 @@ func (n *node) receive(e *envelope, back *wire.Back) {
 	}
 	if e.Report != nil {
 		from.report = *e.Report
-		n.overhear(from, e.Report.Mark)
+		n.overhear(from, e.Report.Mark, e.Recorded)
 		n.noteClaims(slices.DeleteFunc(e.Report.Claims, func(c claim) bool { return int(c.Partition) >= len(n.slots) }))
 	}
 }

@@ -108,8 +108,7 @@ type node struct {
 	restarting bool
 	// latestIncarnation is the latest that an envelope has had.
 	latestIncarnation uint64
-	// overheard has the marks in the peers' reports that the witness has yet to save, by name.
-	overheard map[string]uint64
+	overhearing
 	// logWrites wait for the next sync. The last one began at syncBeganAt.
 	logWrites   []logWrite
 	syncBeganAt tick
@@ -146,7 +145,7 @@ func newNode(h *Host, d *disk.Disk, behind bool, o *order) (*node, error) {
 	for p := range n.slots {
 		n.slots[p].claimedAt, n.slots[p].receiving = longAgo, make(chan struct{}, 1)
 	}
-	n.heardOf, n.overheard = &roster.Roster{}, map[string]uint64{}
+	n.heardOf, n.overhearing = &roster.Roster{}, newOverhearing()
 	if err := n.loadOwnEntry(); err != nil {
 		return nil, err
 	}
