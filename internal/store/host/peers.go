@@ -41,7 +41,9 @@ type peer struct {
 
 	report               report
 	heardAt, heardBackAt tick
-	up, isCallable       bool
+	// deafSince is when it was last down, or said that it heard anybody.
+	deafSince      tick
+	up, isCallable bool
 	// reached is the last mark that it has shown, of those that this server has not lost.
 	reached witness.Mark
 	// forked means that it has, or may have, seen another history of a third server than this one has.
@@ -84,7 +86,9 @@ func (p *peer) judge(now, patience tick) {
 	if now-p.heardBackAt > patience/2 || !p.isCallable {
 		p.back.Store(nil)
 	}
-	p.up = now-p.heardAt < patience
+	if p.up = now-p.heardAt < patience; !p.up || p.report.Hears > 0 {
+		p.deafSince = now
+	}
 	switch well := p.up && len(p.report.Held) > 0 && !p.report.Unwell; {
 	case well && p.wellSince == 0:
 		p.wellSince = now

@@ -97,7 +97,7 @@ func (n *node) status() *Status {
 			status.noteSpace(m.Name, n.spareBytes.Load(), n.replicaSizes())
 		} else if m.Up {
 			m.Waiting, m.Full, m.Hung = len(peer.report.Held) == 0, peer.report.Full, peer.report.Hung
-			m.Deaf = peer.report.Hears == 0
+			m.Deaf = n.now-peer.deafSince > max(second, n.patience)
 			status.noteSpace(m.Name, peer.report.SpareBytes, peer.report.Sizes)
 		}
 		if !server.Removed {
