@@ -46,7 +46,7 @@ func connectAs(t *testing.T, c *clustertest.Cluster, name string) *route.Router 
 
 // makeAsRoot creates a file in dir, under a new epoch, and claims to be root.
 func makeAsRoot(t *testing.T, router *route.Router, dir paddock.Inode, mode uint32) (*api.MakeReply, error) {
-	joined, err := route.Call(t.Context(), router, paddock.Control, api.Join, &api.JoinRequest{Name: rand.Text()})
+	joined, err := route.Call(t.Context(), router, paddock.Control, api.Join, &api.JoinRequest{Name: rand.Text(), Level: paddock.Level})
 	must(t, err)
 	change := api.Change{ID: api.CallID{Epoch: joined.Epoch, Sequence: 1}, Caller: api.Caller{HasGroups: true}}
 	return route.Call(t.Context(), router, dir.Partition(), api.Make, &api.MakeRequest{Change: change, Dir: dir, Name: rand.Text(), Mode: mode})

@@ -104,7 +104,7 @@ func (f *farm) connect(as wire.Peer) *mount {
 
 func (f *farm) join(as wire.Peer) *mount {
 	m := f.connect(as)
-	m.epoch = must(m, api.Join, api.JoinRequest{Name: as.Name}).Epoch
+	m.epoch = must(m, api.Join, api.JoinRequest{Name: as.Name, Level: paddock.Level}).Epoch
 	return m
 }
 

@@ -63,13 +63,13 @@ func TestAMountCannotUseAnothersEpochOrArenaEvenKnowingTheToken(t *testing.T) {
 			"recalls":      errorOf(call(vandal, api.Recalls, api.RecallsRequest{Epoch: victim.epoch})),
 			"write":        errorOf(block.Write.Call(f.Context(), vandal.pool.To("block"), victim.write(1))),
 			"publish":      errorOf(call(vandal, api.Publish, api.PublishRequest{Change: vandal.change(), Inode: vandal.file, Writes: []api.Write{unpublished}})),
-			"join as fsck": errorOf(call(vandal, api.Join, api.JoinRequest{Name: "fsck", Purpose: schema.ForCheck})),
+			"join as fsck": errorOf(call(vandal, api.Join, api.JoinRequest{Name: "fsck", Purpose: schema.ForCheck, Level: paddock.Level})),
 		} {
 			if !errors.Is(err, paddock.ErrDenied) && !errors.Is(err, paddock.ErrBadToken) {
 				f.Errorf("%s: got %v", attempt, err)
 			}
 		}
-		must(vandal, api.Join, api.JoinRequest{Name: "victim", Nonce: 1}) // which must not displace its namesake
+		must(vandal, api.Join, api.JoinRequest{Name: "victim", Nonce: 1, Level: paddock.Level}) // which must not displace its namesake
 		must(victim, api.Renew, api.RenewRequest{Epoch: victim.epoch})
 		victim.publish(1)
 	})
