@@ -22,10 +22,11 @@ type testimony struct {
 	// Rollback is the last boot that said it had lost a mark in Seen, and Abandoned says that one has abandoned such a mark.
 	Rollback  uint64 `msg:"LostBy,omitempty"`
 	Abandoned bool   `msg:",omitempty"`
-	// Overheard is as Seen, for the servers to which this one is an outsider. A program of level 1 drops it, and so only knows less.
-	Overheard Recorded `msg:",omitempty"`
 
 	Format1Seen map[string]uint64 `msg:"Recorded,omitempty"`
+
+	// Overheard is as Seen, for the servers to which this one is an outsider. A program of level 1 drops it, and so only knows less.
+	Overheard Recorded `msg:",omitempty"`
 }
 
 // A statement is either side's part in an exchange.

@@ -1241,11 +1241,11 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 		zb0001Len--
 		zb0001Mask |= 0x80
 	}
-	if z.Overheard == nil {
+	if z.Format1Seen == nil {
 		zb0001Len--
 		zb0001Mask |= 0x100
 	}
-	if z.Format1Seen == nil {
+	if z.Overheard == nil {
 		zb0001Len--
 		zb0001Mask |= 0x200
 	}
@@ -1313,24 +1313,24 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendBool(o, z.Abandoned)
 		}
 		if (zb0001Mask & 0x100) == 0 { // if not omitted
-			// string "Overheard"
-			o = append(o, 0xa9, 0x4f, 0x76, 0x65, 0x72, 0x68, 0x65, 0x61, 0x72, 0x64)
-			o = msgp.AppendMapHeader(o, uint32(len(z.Overheard)))
-			for za0008, za0009 := range z.Overheard {
-				o = msgp.AppendString(o, za0008)
-				// array header, size 2
-				o = append(o, 0x92)
-				o = msgp.AppendUint64(o, za0009.Boot)
-				o = msgp.AppendUint64(o, za0009.Count)
-			}
-		}
-		if (zb0001Mask & 0x200) == 0 { // if not omitted
 			// string "Recorded"
 			o = append(o, 0xa8, 0x52, 0x65, 0x63, 0x6f, 0x72, 0x64, 0x65, 0x64)
 			o = msgp.AppendMapHeader(o, uint32(len(z.Format1Seen)))
-			for za0010, za0011 := range z.Format1Seen {
+			for za0008, za0009 := range z.Format1Seen {
+				o = msgp.AppendString(o, za0008)
+				o = msgp.AppendUint64(o, za0009)
+			}
+		}
+		if (zb0001Mask & 0x200) == 0 { // if not omitted
+			// string "Overheard"
+			o = append(o, 0xa9, 0x4f, 0x76, 0x65, 0x72, 0x68, 0x65, 0x61, 0x72, 0x64)
+			o = msgp.AppendMapHeader(o, uint32(len(z.Overheard)))
+			for za0010, za0011 := range z.Overheard {
 				o = msgp.AppendString(o, za0010)
-				o = msgp.AppendUint64(o, za0011)
+				// array header, size 2
+				o = append(o, 0x92)
+				o = msgp.AppendUint64(o, za0011.Boot)
+				o = msgp.AppendUint64(o, za0011.Count)
 			}
 		}
 	}
@@ -1528,55 +1528,87 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Abandoned")
 				return
 			}
-		case "Overheard":
+		case "Recorded":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Overheard")
+				err = msgp.WrapError(err, "Format1Seen")
 				return
 			}
 			if zb0007 > z2c18a699limitMaps {
 				err = msgp.ErrLimitExceeded
 				return
 			}
-			if z.Overheard == nil {
-				z.Overheard = make(Recorded, zb0007)
-			} else if len(z.Overheard) > 0 {
-				clear(z.Overheard)
+			if z.Format1Seen == nil {
+				z.Format1Seen = make(map[string]uint64, zb0007)
+			} else if len(z.Format1Seen) > 0 {
+				clear(z.Format1Seen)
 			}
 			for zb0007 > 0 {
-				var za0009 Mark
+				var za0009 uint64
 				zb0007--
 				var za0008 string
 				za0008, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
+					err = msgp.WrapError(err, "Format1Seen")
+					return
+				}
+				za0009, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Format1Seen", za0008)
+					return
+				}
+				z.Format1Seen[za0008] = za0009
+			}
+		case "Overheard":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Overheard")
+				return
+			}
+			if zb0008 > z2c18a699limitMaps {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if z.Overheard == nil {
+				z.Overheard = make(Recorded, zb0008)
+			} else if len(z.Overheard) > 0 {
+				clear(z.Overheard)
+			}
+			for zb0008 > 0 {
+				var za0011 Mark
+				zb0008--
+				var za0010 string
+				za0010, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
 					err = msgp.WrapError(err, "Overheard")
 					return
 				}
-				var zb0008 uint32
-				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Overheard", za0008)
+					err = msgp.WrapError(err, "Overheard", za0010)
 					return
 				}
-				for zb0008 > 0 {
-					za0009.Boot, bts, err = msgp.ReadUint64Bytes(bts)
+				for zb0009 > 0 {
+					za0011.Boot, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Overheard", za0008, "Boot")
+						err = msgp.WrapError(err, "Overheard", za0010, "Boot")
 						return
 					}
-					if zb0008--; zb0008 == 0 {
+					if zb0009--; zb0009 == 0 {
 						break
 					}
-					za0009.Count, bts, err = msgp.ReadUint64Bytes(bts)
+					za0011.Count, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Overheard", za0008, "Count")
+						err = msgp.WrapError(err, "Overheard", za0010, "Count")
 						return
 					}
-					if zb0008--; zb0008 == 0 {
+					if zb0009--; zb0009 == 0 {
 						break
 					}
-					for ; zb0008 > 0; zb0008-- {
+					for ; zb0009 > 0; zb0009-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1584,39 +1616,7 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						}
 					}
 				}
-				z.Overheard[za0008] = za0009
-			}
-		case "Recorded":
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Format1Seen")
-				return
-			}
-			if zb0009 > z2c18a699limitMaps {
-				err = msgp.ErrLimitExceeded
-				return
-			}
-			if z.Format1Seen == nil {
-				z.Format1Seen = make(map[string]uint64, zb0009)
-			} else if len(z.Format1Seen) > 0 {
-				clear(z.Format1Seen)
-			}
-			for zb0009 > 0 {
-				var za0011 uint64
-				zb0009--
-				var za0010 string
-				za0010, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Format1Seen")
-					return
-				}
-				za0011, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Format1Seen", za0010)
-					return
-				}
-				z.Format1Seen[za0010] = za0011
+				z.Overheard[za0010] = za0011
 			}
 		default:
 			bts, err = msgp.Skip(bts)
@@ -1656,18 +1656,18 @@ func (z *testimony) Msgsize() (s int) {
 			}
 		}
 	}
-	s += 7 + msgp.Uint64Size + 10 + msgp.BoolSize + 10 + msgp.MapHeaderSize
-	if z.Overheard != nil {
-		for za0008, za0009 := range z.Overheard {
+	s += 7 + msgp.Uint64Size + 10 + msgp.BoolSize + 9 + msgp.MapHeaderSize
+	if z.Format1Seen != nil {
+		for za0008, za0009 := range z.Format1Seen {
 			_ = za0009
-			s += msgp.StringPrefixSize + len(za0008) + 1 + msgp.Uint64Size + msgp.Uint64Size
+			s += msgp.StringPrefixSize + len(za0008) + msgp.Uint64Size
 		}
 	}
-	s += 9 + msgp.MapHeaderSize
-	if z.Format1Seen != nil {
-		for za0010, za0011 := range z.Format1Seen {
+	s += 10 + msgp.MapHeaderSize
+	if z.Overheard != nil {
+		for za0010, za0011 := range z.Overheard {
 			_ = za0011
-			s += msgp.StringPrefixSize + len(za0010) + msgp.Uint64Size
+			s += msgp.StringPrefixSize + len(za0010) + 1 + msgp.Uint64Size + msgp.Uint64Size
 		}
 	}
 	return
