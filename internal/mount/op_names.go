@@ -50,9 +50,11 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 	r := fs.begin(cancel, in)
 	fs.leases.Heard(r.thread())
 	fs.gateway.noteLookup(&r)
-	if deferred, err := fs.deferLookUp(&r, in, at, out); deferred {
-		fs.trails.Leave(r.thread())
-		return r.end(err)
+	if !fs.listings.isOpen(r.inode) { // a listing must learn which names are new
+		if deferred, err := fs.deferLookUp(&r, in, at, out); deferred {
+			fs.trails.Leave(r.thread())
+			return r.end(err)
+		}
 	}
 	hadLink := fs.nodes.LinkAt(at)
 	answer, err := fs.find(&r, name)

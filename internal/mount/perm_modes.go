@@ -158,12 +158,16 @@ func (fs *filesystem) offerMode(r *request, node uint64) error {
 		if attr, err = fs.nodes.Outlast(node, attr, err); err != nil {
 			return attr, err
 		}
-		fs.tell(&attr)
 		fs.acls.modes.note(node, &attr, 0)
 		mu.Lock()
 		defer mu.Unlock()
 		if offered = ownedModeOf(&attr); before != nil && !attr.IsDir() { // a new time may have the kernel drop every page
 			attr.Mtime = joinTime(uint64(before.Mtime.Sec), before.Mtime.Nsec)
+		}
+		if before != nil && attr.Mode&syscall.S_IFMT == syscall.S_IFREG {
+			attr.Size = fs.inodes.Offered(attr.Inode, attr.Size)
+		} else {
+			fs.tell(&attr)
 		}
 		return attr, nil
 	}}

@@ -51,6 +51,16 @@ func (f *File) mayHave(size uint64) {
 
 // Found is for the reply to a look-up, which must not wait. It returns the size to give, and whether the kernel may keep the attributes.
 func (t *Table) Found(inode paddock.Inode, size uint64) (told uint64, lend bool) {
+	return t.found(inode, size, true)
+}
+
+// Offered is Found for a reply that the kernel is to heed, and that has the kernel's own mtime. That drops no pages.
+func (t *Table) Offered(inode paddock.Inode, size uint64) (told uint64) {
+	told, _ = t.found(inode, size, false)
+	return told
+}
+
+func (t *Table) found(inode paddock.Inode, size uint64, mayDrop bool) (told uint64, lend bool) {
 	f := t.use(inode, size, size)
 	defer f.Done()
 	f.mu.Lock()
@@ -59,7 +69,7 @@ func (t *Table) Found(inode paddock.Inode, size uint64) (told uint64, lend bool)
 	case f.isPlain():
 		f.mayHave(size)
 		return size, f.unlanded == nil || f.has(size)
-	case f.least != f.most, f.shunsDrops():
+	case f.least != f.most, mayDrop && f.shunsDrops():
 		t.kernel.Expire(inode)
 	}
 	return f.least, f.has(size) && (!f.padding.cachedReads || f.lend())
