@@ -125,7 +125,7 @@ func (c *console) listMounts(ctx context.Context) ([]mountStatus, time.Duration,
 	}
 	for _, e := range reply.Epochs {
 		if e.Purpose == schema.ForMount {
-			mounts = append(mounts, mountStatus{e.Name, e.Epoch, e.State, e.Build, e.Reason, e.Held, e.MayBeHeld, e.Fence})
+			mounts = append(mounts, mountStatus{e.Name, e.Epoch, e.State, e.Build, e.Reason, e.Held, e.Stuck, e.MayBeHeld, e.Fence})
 		}
 	}
 	return mounts, reply.HeldKnownIn, nil

@@ -93,6 +93,8 @@ type mountStatus struct {
 	Reason  string        `json:"reason,omitempty"`
 	// Held is true of a fenced epoch whose mount still runs, and refuses changes until it rejoins.
 	Held bool `json:"held,omitempty"`
+	// Stuck says why its fence does not end, or the listing of the files that it was writing.
+	Stuck string `json:"stuck,omitempty"`
 
 	mayBeHeld bool
 	fence     api.FenceNumber
@@ -401,6 +403,7 @@ func (c *console) diagnose(s *status, leaderErr error) {
 		}
 	}
 	s.Problems = append(s.Problems, slices.Concat(blockDomainProblems(s.fleet, s.Servers), metaDomainProblems(c.config, s))...)
+	s.Problems = append(s.Problems, s.stuckFences()...)
 	if s.AtRiskArenas > 0 {
 		report("%s short of a copy. That heals by itself; stop no other block server meanwhile.", english.Plural(s.AtRiskArenas, "arena is", "arenas are"))
 	}

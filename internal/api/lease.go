@@ -211,6 +211,8 @@ type EpochStatus struct {
 	Fence FenceNumber
 	// Build is as in the JoinRequest.
 	Build string
+	// Stuck, unless it is empty, says why its fence does not end, or the listing of its files.
+	Stuck string
 }
 
 // A CensusRequest asks about one partition's inodes.
@@ -232,4 +234,6 @@ type CensusRequest struct {
 type CensusReply struct {
 	Open   []paddock.Inode
 	Silent []paddock.Epoch
+	// Unlisted answers a Hail of a fenced epoch. It has the files that the epoch was writing, and that could not be listed as incomplete.
+	Unlisted []paddock.Inode
 }

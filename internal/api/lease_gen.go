@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *CensusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Open)))
 	for za0001 := range z.Open {
 		o, err = z.Open[za0001].MarshalMsg(o)
@@ -30,6 +30,14 @@ func (z *CensusReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Silent[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Silent", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unlisted)))
+	for za0003 := range z.Unlisted {
+		o, err = z.Unlisted[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unlisted", za0003)
 			return
 		}
 	}
@@ -95,6 +103,31 @@ func (z *CensusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unlisted")
+			return
+		}
+		if zb0004 > z972bd7eflimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unlisted) >= int(zb0004) {
+			z.Unlisted = (z.Unlisted)[:zb0004]
+		} else {
+			z.Unlisted = make([]paddock.Inode, zb0004)
+		}
+		for za0003 := range z.Unlisted {
+			bts, err = z.Unlisted[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unlisted", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -116,6 +149,10 @@ func (z *CensusReply) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Silent {
 		s += z.Silent[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Unlisted {
+		s += z.Unlisted[za0003].Msgsize()
 	}
 	return
 }
@@ -248,8 +285,8 @@ func (z *CensusRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *EpochStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -267,6 +304,7 @@ func (z *EpochStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.MayBeHeld)
 	o = msgp.AppendUint64(o, uint64(z.Fence))
 	o = msgp.AppendString(o, z.Build)
+	o = msgp.AppendString(o, z.Stuck)
 	return
 }
 
@@ -355,6 +393,14 @@ func (z *EpochStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stuck, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stuck")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -369,7 +415,7 @@ func (z *EpochStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *EpochStatus) Msgsize() (s int) {
-	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Purpose.Msgsize() + msgp.StringPrefixSize + len(z.State) + msgp.StringPrefixSize + len(z.Reason) + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Build)
+	s = 1 + z.Epoch.Msgsize() + msgp.StringPrefixSize + len(z.Name) + z.Purpose.Msgsize() + msgp.StringPrefixSize + len(z.State) + msgp.StringPrefixSize + len(z.Reason) + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Build) + msgp.StringPrefixSize + len(z.Stuck)
 	return
 }
 

@@ -36,7 +36,12 @@ func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.Cen
 		return &api.CensusReply{Silent: t.silent(ctx, roll)}, nil
 	}
 	if request.Of != 0 {
-		return &api.CensusReply{}, t.awaitAnswer(ctx, request.Of, roll, request.Hail)
+		err := t.awaitAnswer(ctx, request.Of, roll, request.Hail)
+		if err != nil || !request.Hail {
+			return &api.CensusReply{}, err
+		}
+		unlisted, err := t.awaitListing(ctx, request.Of)
+		return &api.CensusReply{Unlisted: unlisted}, err
 	}
 	for heldUntil := time.Now().Add(heldSilence); ; {
 		open, again := t.count(request.Partition, roll, newest, heldUntil)

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -111,13 +111,16 @@ func (t *term) end(e paddock.Epoch, reason string) {
 	if tenant == nil || tenant.ending || t.closed {
 		return
 	}
-	tenant.ending = true
+	tenant.ending, tenant.fencing.began = true, time.Now()
 	t.fences.Go(func() {
-		if !t.fence(e, t.Log.With("name", tenant.name, "epoch", e), reason) {
+		unlisted, recorded := t.fence(e, &tenant.fencing, t.Log.With("name", tenant.name, "epoch", e), reason)
+		if !recorded {
 			return
 		}
 		t.mu.Lock()
-		delete(t.tenants, e)
+		if delete(t.tenants, e); unlisted {
+			t.beginListing(e)
+		}
 		close(tenant.fenced)
 		lease := tenant.lease
 		if t.mu.Unlock(); isUnwarned(reason) {
@@ -126,10 +129,9 @@ func (t *term) end(e paddock.Epoch, reason string) {
 	})
 }
 
-// fence takes the steps of a fence, and reports false if the term ended first.
-// Each is safe to repeat, so the next leader simply starts again. The last step,
-// handing on the epoch's arenas, belongs to the arena manager.
-func (t *term) fence(e paddock.Epoch, log *slog.Logger, reason string) bool {
+// fence takes the steps of a fence, unless the term ends first. Each is safe to repeat, so the next leader simply starts again.
+// Two follow the record: the arena manager hands on the epoch's arenas, and listing.go sees to the files that it was writing.
+func (t *term) fence(e paddock.Epoch, work *progress, log *slog.Logger, reason string) (unlisted, recorded bool) {
 	level := slog.LevelWarn
 	if reason == reasonLeft {
 		level = slog.LevelDebug
@@ -139,17 +141,22 @@ func (t *term) fence(e paddock.Epoch, log *slog.Logger, reason string) bool {
 		done string
 		take func() error
 	}{
-		{"lease revoked", func() error { return t.revoke(e, reason) }},
-		{"fence installed", func() error { return t.install(e, reason) }},
-		{"fence recorded", func() error { return t.record(e) }},
+		{"lease revoked", func() error { return t.inControl(work, func() error { return t.revoke(e, reason) }) }},
+		{"fence installed", func() (err error) {
+			if unlisted, err = t.install(e, work, reason); unlisted && err == nil {
+				unlisted, err = t.listIfNeededFirst(e, work)
+			}
+			return err
+		}},
+		{"fence recorded", func() error { return t.inControl(work, func() error { return t.record(e, unlisted) }) }},
 	} {
 		if !insist(t.ctx, step.take) {
-			return false
+			return false, false
 		}
 		log.Log(t.ctx, level, step.done, "because", reason, "after", time.Since(start).Round(time.Millisecond))
 	}
 	t.recorded.WithLabelValues(reason).Inc()
-	return true
+	return unlisted, true
 }
 
 func (t *term) revoke(e paddock.Epoch, reason string) error {
@@ -167,37 +174,34 @@ func (t *term) revoke(e paddock.Epoch, reason string) error {
 
 // install makes every partition, and every block server that is up, refuse the epoch.
 // A change that spans partitions compares the Standing in the log that decides it,
-// so it too is either decided before the fence or refused. The files that the epoch was writing then become incomplete.
-func (t *term) install(e paddock.Epoch, reason string) error {
-	var group errgroup.Group
-	for p := range paddock.Partition(t.DB.Partitions()) {
-		group.Go(func() error {
-			wasWriting := false
-			err := t.DB.Update(t.ctx, p, func(tx kv.Tx) error {
-				schema.Put(tx, schema.StandingKey(p, e), &schema.Standing{Fenced: true, Unwarned: isUnwarned(reason)})
-				for _, receipt := range tx.Scan(schema.ReceiptsOf(p, e), api.MaxSlots) {
-					tx.Delete(receipt.Key)
-				}
-				wasWriting = len(tx.Scan(schema.IntentsOf(p, e), 1)) > 0
-				return nil
-			})
-			if err != nil || !wasWriting {
-				return err
+// so it too is either decided before the fence or refused.
+func (t *term) install(e paddock.Epoch, work *progress, reason string) (wasWriting bool, _ error) {
+	var arenas sync.WaitGroup
+	defer arenas.Wait()
+	arenas.Go(func() { t.FenceArenas(t.ctx, e) })
+	var hasIntents atomic.Bool
+	err := t.inEachPartition(work, func(p paddock.Partition) error {
+		return t.DB.Update(t.ctx, p, func(tx kv.Tx) error {
+			schema.Put(tx, schema.StandingKey(p, e), &schema.Standing{Fenced: true, Unwarned: isUnwarned(reason)})
+			for _, receipt := range tx.Scan(schema.ReceiptsOf(p, e), api.MaxSlots) {
+				tx.Delete(receipt.Key)
 			}
-			return t.BreakIntents(t.ctx, t.DB, p, e)
+			if len(tx.Scan(schema.IntentsOf(p, e), 1)) > 0 {
+				hasIntents.Store(true)
+			}
+			return nil
 		})
-	}
-	t.FenceArenas(t.ctx, e)
-	return group.Wait()
+	})
+	return hasIntents.Load(), err
 }
 
-func (t *term) record(e paddock.Epoch) error {
+func (t *term) record(e paddock.Epoch, unlisted bool) error {
 	return t.DB.Update(t.ctx, paddock.Control, func(tx kv.Tx) error {
 		record := schema.GetEpoch(tx, e)
 		if record == nil || record.State == schema.Fenced {
 			return nil
 		}
-		record.State, record.SilentQuarters = schema.Fenced, 0
+		record.State, record.SilentQuarters, record.Unlisted = schema.Fenced, 0, unlisted
 		schema.Put(tx, schema.EpochKey(e), record)
 		if paddock.Epoch(schema.Checker.Read(tx, paddock.Control)) == e {
 			tx.Delete(schema.Checker.Key(paddock.Control))
@@ -218,7 +222,7 @@ func (t *term) forgetOldEpochs() (more bool) {
 	err := t.DB.Update(t.ctx, paddock.Control, func(tx kv.Tx) error {
 		forgotten = 0
 		eachEpoch(tx, 0, func(e paddock.Epoch, record *schema.Epoch) {
-			if forgotten == atMost || record.State != schema.Fenced || record.Ended > cutoff || len(tx.Scan(schema.TenuresOf(e), 1)) > 0 {
+			if forgotten == atMost || record.State != schema.Fenced || record.Unlisted || record.Ended > cutoff || len(tx.Scan(schema.TenuresOf(e), 1)) > 0 {
 				return
 			}
 			forgotten++

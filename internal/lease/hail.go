@@ -112,7 +112,7 @@ func (t *term) awaitAnswer(ctx context.Context, e paddock.Epoch, roll uint64, ha
 	return nil
 }
 
-// silent hails every epoch, and returns those that have not answered the roll within hailPatience.
+// silent hails every epoch, and returns those that have not answered the roll within hailPatience, or whose files have yet to be listed.
 func (t *term) silent(ctx context.Context, roll uint64) []paddock.Epoch {
 	ctx, cancel := context.WithTimeout(ctx, hailPatience)
 	defer cancel()
@@ -122,5 +122,8 @@ func (t *term) silent(ctx context.Context, roll uint64) []paddock.Epoch {
 		t.tenants[e].hails.raise(&t.tenants[e].hails.wanted, roll)
 	}
 	t.mu.Unlock()
-	return slices.DeleteFunc(epochs, func(e paddock.Epoch) bool { return t.awaitAnswer(ctx, e, roll, true) == nil })
+	epochs = slices.DeleteFunc(epochs, func(e paddock.Epoch) bool { return t.awaitAnswer(ctx, e, roll, true) == nil })
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(epochs, maps.Keys(t.listings)))))
 }

@@ -42,8 +42,9 @@ type Config struct {
 	Length time.Duration
 	// FenceArenas installs a fence on the block servers that are up.
 	FenceArenas func(context.Context, paddock.Epoch)
-	// BreakIntents removes the epoch's rows of schema.IntentsOf a partition that refuses it. It is called only if there are any.
-	BreakIntents func(context.Context, kv.DB, paddock.Partition, paddock.Epoch) error
+	// BreakIntents removes the epoch's rows of schema.IntentsOf a partition that refuses it, but for the files that it sets aside.
+	// It is called only if some partition has any.
+	BreakIntents func(context.Context, paddock.Partition, paddock.Epoch) (setAside []kv.Failure[paddock.Inode], _ error)
 	// Room, if not nil, is passed on to every epoch.
 	Room    func() api.Room
 	Log     *slog.Logger

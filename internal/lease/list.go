@@ -71,7 +71,7 @@ func (t *term) list(ctx context.Context, _ *wire.Empty) (*api.EpochsReply, error
 		for _, e := range slices.Sorted(maps.Keys(r.records)) {
 			record := r.records[e]
 			row := api.EpochStatus{Epoch: e, Name: record.Name, Build: record.Build, Purpose: record.Purpose, State: record.State.String(), Reason: record.Reason,
-				Fence: api.FenceNumber(fences[schema.MountNameKey(record.Name)])}
+				Fence: api.FenceNumber(fences[schema.MountNameKey(record.Name)]), Stuck: t.stuck(e)}
 			if r.awaitsRelease(e) {
 				row.Held, row.MayBeHeld = record.State == schema.Fenced, record.State != schema.Fenced
 			} else {
@@ -99,7 +99,7 @@ func withoutOldest(epochs []api.EpochStatus) []api.EpochStatus {
 		}
 	}
 	return slices.DeleteFunc(epochs, func(e api.EpochStatus) bool {
-		if excess <= 0 || e.State != schema.Fenced.String() || e.Held {
+		if excess <= 0 || e.State != schema.Fenced.String() || e.Held || e.Stuck != "" {
 			return false
 		}
 		excess -= listedBytes(e.Name)

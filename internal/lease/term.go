@@ -37,6 +37,7 @@ type term struct {
 
 	mu       sync.Mutex
 	tenants  map[paddock.Epoch]*tenant
+	listings map[paddock.Epoch]*listing
 	joiners  []*joiner
 	held     map[heldKey]*heldMount
 	fencedAt map[fenceTarget]time.Time // the last fence of each that this term has lately fenced, unless it left
@@ -62,6 +63,7 @@ type tenant struct {
 	partial      partialReport
 	sealThrough  paddock.Token
 	ending       bool
+	fencing      progress
 	rejoining    atomic.Bool // its record has Follows
 	roundTrip    time.Duration
 	rejoinedAt   time.Time     // if not zero, its mount may have opened files under an earlier epoch
@@ -70,10 +72,10 @@ type tenant struct {
 
 func newTerm(ctx context.Context, cfg Config) *term {
 	return &term{Config: cfg, ctx: ctx, began: time.Now(), joining: make(chan struct{}, 1), fencedAt: map[fenceTarget]time.Time{},
-		tenants: map[paddock.Epoch]*tenant{}, held: map[heldKey]*heldMount{}, ticked: make(chan struct{})}
+		tenants: map[paddock.Epoch]*tenant{}, listings: map[paddock.Epoch]*listing{}, held: map[heldKey]*heldMount{}, ticked: make(chan struct{})}
 }
 
-// open takes a range of roll and fence numbers above any earlier leader's, and resumes unfinished fences.
+// open takes a range of roll and fence numbers above any earlier leader's, and resumes unfinished fences and listings.
 func (t *term) open() error {
 	err := t.DB.Update(t.ctx, paddock.Control, func(tx kv.Tx) error {
 		t.roll = uint64(schema.LastKeeper.Next(tx, paddock.Control, 1)) << 32
@@ -118,7 +120,9 @@ func (t *term) catchUp(ctx context.Context) error {
 			continue
 		}
 		if record.State == schema.Fenced {
-			t.resumeUnwarned(e, record)
+			if t.resumeUnwarned(e, record); record.Unlisted {
+				t.beginListing(e)
+			}
 			continue
 		}
 		t.tenants[e] = &tenant{name: record.Name, holder: record.Holder, nonce: record.Nonce, lease: time.Duration(record.LeaseNanoseconds), fenced: make(chan struct{}),

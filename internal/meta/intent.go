@@ -3,8 +3,10 @@ package meta
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,19 +14,14 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
-	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
-	"github.com/paddockfs/paddock/internal/meta/grant"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
-	"github.com/paddockfs/paddock/internal/store"
 )
 
 const (
 	// firstWriterPause is how soon a call that waits for writers looks whether they have closed the file. Later pauses double.
 	firstWriterPause = 2 * time.Millisecond
-	// intentsPerStep bounds the files that one transaction of a fence lists as incomplete.
-	intentsPerStep = 64
 	// A tree is searched for writers if it has at most maxSearched directories, and that takes no longer than searchPatience.
 	maxSearched    = 64
 	searchPatience = 100 * time.Millisecond
@@ -32,36 +29,6 @@ const (
 
 func (f *files) setIntent(ctx context.Context, r *api.SetIntentRequest) (*wire.Empty, error) {
 	return alter(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) { return &wire.Empty{}, c.SetIntent(r) })
-}
-
-// breakIntents makes each file incomplete that an epoch was writing when p began to refuse it.
-//
-// A damaged record must not hold up a fence. A file that has one on its path is passed over: its own rename is refused all the same.
-func breakIntents(ctx context.Context, db kv.DB, p paddock.Partition, e paddock.Epoch) error {
-	ctx = store.WithOrigin(ctx, grant.Unseen) // or the fence would wait for its own mount to give back its directories
-	for limit := intentsPerStep; ; {
-		var rows []kv.Key
-		step := func(each func(kv.Tx, kv.Key)) error {
-			return db.Update(ctx, p, func(tx kv.Tx) error {
-				rows = kv.ScanKeys(tx, schema.IntentsOf(p, e), limit)
-				for _, row := range rows {
-					each(tx, row)
-				}
-				return nil
-			})
-		}
-		err := step(namespace.BreakIntent)
-		if errors.Is(err, paddock.ErrCorrupt) {
-			if limit > 1 {
-				limit = 1
-				continue
-			}
-			err = step(kv.Tx.Delete)
-		}
-		if err != nil || len(rows) < limit {
-			return err
-		}
-	}
 }
 
 // pastWriters repeats a rename or a link until each writer of its file has closed that, answered a hail, or been fenced.
@@ -89,7 +56,7 @@ func pastWriters[Reply any](ctx context.Context, f *files, call callKey, try fun
 		}
 		if asked == nil {
 			asked = file.Writers
-			go func() { answered <- f.hearWriters(ctx, file) }()
+			go func() { answered <- f.hearWriters(ctx, file, nil) }()
 		}
 		select {
 		case <-time.After(pause):
@@ -102,13 +69,32 @@ func pastWriters[Reply any](ctx context.Context, f *files, call callKey, try fun
 	}
 }
 
-// hearWritersBeneath waits for each epoch that is writing beneath dir. If that ends in its fence, dir then lists its files.
+// hearWritersBeneath waits for each epoch that is writing beneath dir. If that ends in its fence, it waits until dir lists its files.
 func (f *files) hearWritersBeneath(ctx context.Context, dir paddock.Inode, caller paddock.Epoch) error {
 	writers, ok := f.searchForWriters(ctx, dir)
 	if !ok {
 		return f.hearSilentWriters(ctx, dir, caller)
 	}
-	return f.hearWriters(ctx, namespace.WritersError{Inode: dir, Writers: slices.DeleteFunc(writers, func(e paddock.Epoch) bool { return e == caller })})
+	return f.hearWritersOfTree(ctx, dir, slices.DeleteFunc(writers, func(e paddock.Epoch) bool { return e == caller }))
+}
+
+// hearWritersOfTree fails if a fenced one has a file beneath dir that could not be listed there.
+// A file with a damaged record on its path is passed over, or it would stop the rename of every directory. Its own rename is refused all the same.
+func (f *files) hearWritersOfTree(ctx context.Context, dir paddock.Inode, writers []paddock.Epoch) error {
+	return f.hearWriters(ctx, namespace.WritersError{Inode: dir, Writers: writers}, func(unlisted paddock.Inode) error {
+		var reply *api.BeneathReply
+		err := f.store.View(ctx, unlisted.Partition(), func(tx kv.Tx) (err error) {
+			reply, err = (&namespace.Call{Tx: tx}).Beneath(&api.BeneathRequest{Inode: unlisted, Dir: dir})
+			return err
+		})
+		switch {
+		case errors.Is(err, paddock.ErrCorrupt):
+			return nil
+		case err == nil && reply.Beneath:
+			return fmt.Errorf("inode %d may lack bytes: %w", unlisted, syscall.EIO)
+		}
+		return err
+	})
 }
 
 // searchForWriters costs what a small tree holds, and fails for any other.
@@ -158,7 +144,7 @@ func (f *files) hearSilentWriters(ctx context.Context, dir paddock.Inode, caller
 		searches.Go(func() error {
 			var writers []paddock.Epoch
 			err := f.store.View(ctx, p, func(tx kv.Tx) error {
-				writers = slices.DeleteFunc(slices.Clone(silent), func(e paddock.Epoch) bool { return !namespace.WritesBeneath(tx, p, e, dir) })
+				writers = namespace.WritersBeneath(tx, p, silent, dir)
 				return nil
 			})
 			if errors.Is(err, paddock.ErrCorrupt) {
@@ -166,17 +152,21 @@ func (f *files) hearSilentWriters(ctx context.Context, dir paddock.Inode, caller
 			} else if err != nil {
 				return err
 			}
-			return f.hearWriters(ctx, namespace.WritersError{Inode: dir, Writers: writers})
+			return f.hearWritersOfTree(ctx, dir, writers)
 		})
 	}
 	return searches.Wait()
 }
 
-func (f *files) hearWriters(ctx context.Context, file namespace.WritersError) error {
+// hearWriters also passes each file in api.CensusReply.Unlisted to check, unless that is nil.
+func (f *files) hearWriters(ctx context.Context, file namespace.WritersError, check func(paddock.Inode) error) error {
 	questions, ctx := errgroup.WithContext(ctx)
 	for _, writer := range file.Writers {
 		questions.Go(func() error {
-			_, err := route.Call(ctx, f.store.Router(), paddock.Control, api.Census, &api.CensusRequest{Partition: file.Inode.Partition(), Of: writer, Hail: true})
+			reply, err := route.Call(ctx, f.store.Router(), paddock.Control, api.Census, &api.CensusRequest{Partition: file.Inode.Partition(), Of: writer, Hail: true})
+			for i := 0; err == nil && check != nil && i < len(reply.Unlisted); i++ {
+				err = check(reply.Unlisted[i])
+			}
 			return err
 		})
 	}

@@ -155,11 +155,13 @@ func detoursToBlockServers(router *route.Router, own string) func(addr string) [
 // assemble gives the store its duties and the server its methods.
 func assemble(cfg Config, s *store.Store, pool *wire.Pool, server *wire.Server, grantor *grant.Grantor, lookout *reclaim.Lookout, quotas *usage.Keeper) {
 	holders := lease.NewHolders(s)
+	incomplete := newIncompleteLists(s, cfg.Log)
+	s.WhileLeading(incomplete.tidy)
 	var keeper *lease.Keeper
 	arenas := arena.New(arena.Config{Store: s, Pool: pool, Server: server, Copies: cfg.Copies, TooFewHosts: cfg.TooFewHosts, Grace: cfg.Grace, Lease: cfg.Lease,
 		Pieces: check.NewRescuer(s, pool), AskToSeal: func(e paddock.Epoch, through paddock.Token) { keeper.AskToSeal(e, through) },
 		Metrics: cfg.Metrics, Holders: holders, Log: cfg.Log, Seed: cfg.Seed})
-	keeper = lease.NewKeeper(lease.Config{DB: s, Server: server, Router: s.Router(), Length: cfg.Lease, FenceArenas: arenas.Fence, BreakIntents: breakIntents,
+	keeper = lease.NewKeeper(lease.Config{DB: s, Server: server, Router: s.Router(), Length: cfg.Lease, FenceArenas: arenas.Fence, BreakIntents: incomplete.breakIntents,
 		Room: func() api.Room { return arenas.Room() | quotas.Room() }, Log: cfg.Log, Metrics: cfg.Metrics})
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) {
 		if p == paddock.Control {

@@ -5,15 +5,26 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // Beneath follows every name of an inode up to the root. What is gone lies beneath nothing.
 func (c *Call) Beneath(r *api.BeneathRequest) (*api.BeneathReply, error) {
-	return &api.BeneathReply{Beneath: c.isBeneath(r.Inode, r.Dir)}, nil
+	n, err := load(c.Tx, r.Inode)
+	return &api.BeneathReply{Beneath: err == nil && ancestryIn(c.Tx).isBeneath(n, r.Dir)}, nil
 }
 
-func (c *Call) isBeneath(inode, dir paddock.Inode) bool {
-	for above := range c.ancestors(inode) {
+// An ancestry reads each directory once, since most lie in other partitions. The transaction must move none while it is in use.
+type ancestry struct {
+	tx    kv.Tx
+	links map[paddock.Inode][]schema.Link
+}
+
+func ancestryIn(tx kv.Tx) ancestry { return ancestry{tx, map[paddock.Inode][]schema.Link{}} }
+
+func (a ancestry) isBeneath(n node, dir paddock.Inode) bool {
+	for above := range a.above(n) {
 		if above == dir {
 			return true
 		}
@@ -21,16 +32,13 @@ func (c *Call) isBeneath(inode, dir paddock.Inode) bool {
 	return false
 }
 
-// ancestors yields each directory above the inode once, the nearest first.
-func (c *Call) ancestors(inode paddock.Inode) iter.Seq[paddock.Inode] {
+// above yields each directory above the node once, the nearest first.
+func (a ancestry) above(n node) iter.Seq[paddock.Inode] {
 	return func(yield func(paddock.Inode) bool) {
 		seen := map[paddock.Inode]bool{}
-		for queue := []paddock.Inode{inode}; len(queue) > 0; queue = queue[1:] {
-			n, err := load(c.Tx, queue[0])
-			if err != nil {
-				continue
-			}
-			for _, link := range n.Links {
+		var queue []paddock.Inode
+		for links := n.Links; ; links, queue = a.linksOf(queue[0]), queue[1:] {
+			for _, link := range links {
 				if seen[link.Dir] {
 					continue
 				}
@@ -38,6 +46,20 @@ func (c *Call) ancestors(inode paddock.Inode) iter.Seq[paddock.Inode] {
 					return
 				}
 			}
+			if len(queue) == 0 {
+				return
+			}
 		}
 	}
+}
+
+func (a ancestry) linksOf(dir paddock.Inode) []schema.Link {
+	links, known := a.links[dir]
+	if !known && dir != paddock.Root {
+		if n, err := load(a.tx, dir); err == nil {
+			links = n.Links
+		}
+		a.links[dir] = links
+	}
+	return links
 }

@@ -21,8 +21,8 @@ const (
 	maxBrokenIntents = 32
 	// incompletePerStep bounds the listed files that one transaction reads or forgets.
 	incompletePerStep = 64
-	// incompletePerListing is how many of those a new row looks at, since a directory may never be renamed.
-	incompletePerListing = 2
+	// rowBytes is about what a transaction holds to read a directory's record, or to list a file there.
+	rowBytes = 64
 	// unknownVersion is that of an intent from before format 6. No file has it, so the intent is refused one name.
 	unknownVersion = math.MaxUint64
 )
@@ -58,7 +58,7 @@ func (c *Call) SetIntent(r *api.SetIntentRequest) error {
 		} else if r.Writing && loss.Version >= file.EmptiedAt {
 			loss.Version = file.Version // the changes since then may have come before the lost writes
 		}
-		c.addBroken(file, loss)
+		file.addBroken(ancestryIn(c.Tx), loss)
 	}
 	file.save(c.Tx)
 	return nil
@@ -77,57 +77,84 @@ func (c *Call) FinishWriting(p paddock.Partition, files []paddock.Inode) error {
 	return nil
 }
 
-// BreakIntent is for a row of schema.IntentsOf an epoch that has been fenced.
-func BreakIntent(tx kv.Tx, row kv.Key) {
-	tx.Delete(row)
-	if file, err := loadFile(tx, schema.Number[paddock.Inode](row, 1)); err == nil {
-		(&Call{Tx: tx}).breakIntent(file, schema.Number[paddock.Epoch](row, 0))
-	}
-}
-
-func (c *Call) breakIntent(file node, fenced paddock.Epoch) {
-	if intent, had := file.removeIntent(fenced, 0); had && file.counts(intent) {
-		if intent.State = schema.Unfinished; intent.Version < file.EmptiedAt {
-			intent.Version, intent.Lasting = file.EmptiedAt, false // as before the fence, it counts only while the file stays empty
-		} else if intent.Version != unknownVersion {
-			intent.Version = file.Version // the epoch may have taken writes after any other's
+// BreakIntents returns the step for the rows of schema.IntentsOf an epoch that has been fenced.
+// Beyond each file's record and its directories' it reads nothing, so the fences of many epochs do not conflict.
+func BreakIntents(tx kv.Tx) kv.Step[kv.Key] {
+	dirs := ancestryIn(tx)
+	return func(row kv.Key) (bytes int) {
+		tx.Delete(row)
+		file, err := loadFile(tx, schema.Number[paddock.Inode](row, 1))
+		if err != nil {
+			return rowBytes
 		}
-		c.addBroken(file, intent)
-		file.save(c.Tx)
+		listings := file.breakIntent(dirs, schema.Number[paddock.Epoch](row, 0))
+		return 2*file.Msgsize() + listings*rowBytes // a snapshot keeps the old record
 	}
 }
 
-// addBroken also lists the file in the directories above it.
-func (c *Call) addBroken(file node, intent schema.Intent) {
-	if !file.counts(intent) {
-		return
+// BreakIntent is that step for one row.
+func BreakIntent(tx kv.Tx, row kv.Key) { BreakIntents(tx)(row) }
+
+func (n node) breakIntent(dirs ancestry, fenced paddock.Epoch) (listings int) {
+	if intent, had := n.removeIntent(fenced, 0); had && n.counts(intent) {
+		if intent.State = schema.Unfinished; intent.Version < n.EmptiedAt {
+			intent.Version, intent.Lasting = n.EmptiedAt, false // as before the fence, it counts only while the file stays empty
+		} else if intent.Version != unknownVersion {
+			intent.Version = n.Version // the epoch may have taken writes after any other's
+		}
+		listings = n.addBroken(dirs, intent)
+		n.save(dirs.tx)
 	}
-	writing, broken := file.writingIntents(), file.brokenIntents()
+	return listings
+}
+
+// addBroken also lists the file in the directories above it, and returns how many those are.
+func (n node) addBroken(dirs ancestry, intent schema.Intent) (listings int) {
+	if !n.counts(intent) {
+		return 0
+	}
+	writing, broken := n.writingIntents(), n.brokenIntents()
 	if len(broken) >= maxBrokenIntents {
 		a, b := broken[0], broken[1]
 		broken = slices.Replace(broken, 0, 2, schema.Intent{State: min(a.State, b.State), Version: max(a.Version, b.Version), NoRoom: b.NoRoom, Lasting: a.Lasting || b.Lasting})
 	}
-	file.setIntents(slices.Concat(writing, broken, []schema.Intent{intent}))
-	for dir := range c.ancestors(file.id) {
+	n.setIntents(slices.Concat(writing, broken, []schema.Intent{intent}))
+	for dir := range dirs.above(n) {
 		if dir != paddock.Root {
-			c.incompleteBeneath(dir, incompletePerListing)
-			c.Tx.Put(schema.IncompleteKey(dir, file.id), kv.CounterValue(1))
+			dirs.tx.Put(schema.IncompleteKey(dir, n.id), kv.CounterValue(1))
+			listings++
 		}
 	}
+	return listings
 }
 
 // incompleteBeneath looks at the first files that a directory lists. It returns those that still bar its rename, and forgets the others.
-func (c *Call) incompleteBeneath(dir paddock.Inode, limit int) (files []node, more bool) {
-	rows := kv.ScanKeys(c.Tx, schema.IncompleteFiles.Of(dir), limit)
+func (c *Call) incompleteBeneath(dir paddock.Inode) (files []node, more bool) {
+	rows, dirs := kv.ScanKeys(c.Tx, schema.IncompleteFiles.Of(dir), incompletePerStep), ancestryIn(c.Tx)
 	for _, row := range rows {
-		id := schema.Number[paddock.Inode](row, 1)
-		if file, err := loadFile(c.Tx, id); err == nil && slices.ContainsFunc(file.brokenIntents(), isUnrefused) && c.isBeneath(id, dir) {
+		if file, bars := listedAt(c.Tx, row); bars && dirs.isBeneath(file, dir) {
 			files = append(files, file)
 		} else {
 			c.Tx.Delete(row)
 		}
 	}
-	return files, len(rows) == limit
+	return files, len(rows) == incompletePerStep
+}
+
+// listedAt returns the file of a row of schema.IncompleteFiles, and whether that still bars the rename of the directories above it.
+func listedAt(tx kv.Tx, row kv.Key) (_ node, bars bool) {
+	file, err := loadFile(tx, schema.Number[paddock.Inode](row, 1))
+	return file, err == nil && slices.ContainsFunc(file.brokenIntents(), isUnrefused)
+}
+
+// ForgetComplete returns the step that drops the rows of schema.IncompleteFiles which bar nothing, since a directory may never be renamed.
+func ForgetComplete(tx kv.Tx) kv.Step[kv.Key] {
+	return func(row kv.Key) (bytes int) {
+		if _, bars := listedAt(tx, row); !bars {
+			tx.Delete(row)
+		}
+		return 32 * rowBytes // as each read may take a round trip, a batch is kept short
+	}
 }
 
 func isUnrefused(intent schema.Intent) bool { return intent.State != schema.Refused }

@@ -59,13 +59,22 @@ func (c *Call) Writers(r *api.WritersRequest) (*api.WritersReply, error) {
 	return reply, nil
 }
 
-// WritesBeneath reports whether the epoch is writing a file of partition p that lies beneath dir. It reads nothing else of dir's tree.
-func WritesBeneath(tx kv.Tx, p paddock.Partition, e paddock.Epoch, dir paddock.Inode) (writes bool) {
-	c := &Call{Tx: tx}
-	kv.ScanAll(tx, schema.IntentsOf(p, e), func(row kv.Key, _ []byte) {
-		writes = writes || c.isBeneath(schema.Number[paddock.Inode](row, 1), dir)
-	})
-	return writes
+// WritersBeneath returns those of the epochs that are writing a file of partition p that lies beneath dir. It reads nothing else of dir's tree.
+func WritersBeneath(tx kv.Tx, p paddock.Partition, epochs []paddock.Epoch, dir paddock.Inode) (writers []paddock.Epoch) {
+	dirs := ancestryIn(tx)
+	for _, e := range epochs {
+		writes := false
+		kv.ScanAll(tx, schema.IntentsOf(p, e), func(row kv.Key, _ []byte) {
+			if !writes {
+				file, err := load(tx, schema.Number[paddock.Inode](row, 1))
+				writes = err == nil && dirs.isBeneath(file, dir)
+			}
+		})
+		if writes {
+			writers = append(writers, e)
+		}
+	}
+	return writers
 }
 
 // checkComplete is for nodes that are to get new names. Replaces says that those are the names of others.
@@ -82,7 +91,7 @@ func (c *Call) checkComplete(replaces bool, nodes ...node) error {
 			return err
 		}
 		if n.IsDir() {
-			files, more = c.incompleteBeneath(n.id, incompletePerStep)
+			files, more = c.incompleteBeneath(n.id)
 		}
 		for _, file := range files {
 			errno, again := c.refuse(file, replaces && !n.IsDir())
@@ -116,7 +125,7 @@ func (c *Call) hearWriters(file node) error {
 		switch epoch := intent.Epoch; {
 		case epoch == c.Epoch || !file.counts(intent):
 		case StandingOf(c.Tx, file.id.Partition(), epoch).Fenced:
-			c.breakIntent(file, epoch) // its fence has yet to, or was an earlier release's
+			file.breakIntent(ancestryIn(c.Tx), epoch) // the keeper of leases has yet to, or its fence was an earlier release's
 		case !slices.Contains(c.Heard.Writers, epoch):
 			unheard = append(unheard, epoch)
 		}

@@ -128,3 +128,19 @@ func TestAnIncompleteFileIsRefusedBeforeAnErrorAtWhichProgramsCopy(t *testing.T)
 		})
 	}
 }
+
+func TestADirectoryThatIsNeverRenamedForgetsFilesThatBarNothing(t *testing.T) {
+	tr := newTree(t, "shot/")
+	for _, name := range []string{"emptied", "half", "refused"} {
+		tr.must(tr.make(api.MakeRequest{Change: api.Change{ID: api.CallID{Epoch: 5}}, Dir: tr.resolve("shot"), Name: name, Mode: syscall.S_IFREG, ToWrite: true}))
+		file := tr.resolve("shot/" + name)
+		tr.update(func(tx kv.Tx) { BreakIntent(tx, schema.IntentKey(5, file)) })
+	}
+	do(tr, (*Call).SetAttr, api.SetAttrRequest{Inode: tr.resolve("shot/emptied"), Set: api.SetSize})
+	tr.expect("the rename", tr.rename("shot/refused", "shot/aside"), syscall.EIO)
+	_, err := kv.UpdateEachKey(tr.Context(), tr.db, schema.IncompleteFiles.Of(tr.resolve("shot")), ForgetComplete)
+	tr.must(err)
+	if rows := tr.table(schema.IncompleteFiles); len(rows) != 1 || rows[0].Key != schema.IncompleteKey(tr.resolve("shot"), tr.resolve("shot/half")) {
+		t.Errorf("these rows are left: %q", rows)
+	}
+}

@@ -82,4 +82,7 @@ type Epoch struct {
 	Build string
 	// Level is that program's paddock.Level.
 	Level int
+	// Unlisted says that the fence is recorded, and that some files which the epoch was writing have yet to be listed as incomplete.
+	// At level 1, which may drop it, those are only files that could not be. See lease/listing.go.
+	Unlisted bool
 }

@@ -14,8 +14,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Epoch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendString(o, z.Holder)
 	o = msgp.AppendUint8(o, uint8(z.Purpose))
@@ -32,6 +32,7 @@ func (z *Epoch) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Build)
 	o = msgp.AppendInt(o, z.Level)
+	o = msgp.AppendBool(o, z.Unlisted)
 	return
 }
 
@@ -148,6 +149,14 @@ func (z *Epoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unlisted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unlisted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -162,7 +171,7 @@ func (z *Epoch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Epoch) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + z.Follows.Msgsize() + msgp.StringPrefixSize + len(z.Build) + msgp.IntSize
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Reason) + msgp.Int64Size + msgp.Uint8Size + msgp.Int64Size + z.Follows.Msgsize() + msgp.StringPrefixSize + len(z.Build) + msgp.IntSize + msgp.BoolSize
 	return
 }
 

@@ -178,7 +178,7 @@ func (q *inquiry) intent(k kv.Key) {
 		return
 	}
 	stored := q.tx.Get(schema.EpochKey(epoch))
-	if record := schema.Decoded[schema.Epoch](stored); stored == nil || record != nil && record.State == schema.Fenced {
+	if record := schema.Decoded[schema.Epoch](stored); stored == nil || record != nil && record.State == schema.Fenced && !record.Unlisted {
 		q.find(UnfinishedFence, func() { namespace.BreakIntent(q.tx, k) },
 			"epoch %d is fenced, but still counts as writing inode %d", epoch, schema.Number[paddock.Inode](k, 1))
 	}
