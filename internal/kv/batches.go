@@ -6,8 +6,8 @@ import (
 	"github.com/paddockfs/paddock"
 )
 
-// batchBytes is what one transaction of UpdateEach reads and writes, beyond its last item. It is far below what a transaction may change.
-const batchBytes = 128 << 10
+// BatchBytes is what one transaction of a long job reads and writes, beyond its last item. It is far below what a transaction may change.
+const BatchBytes = 128 << 10
 
 // A Step does one item of a job, and returns about how many bytes it has read and written. It must be safe to repeat.
 type Step[Item any] func(Item) (bytes int)
@@ -20,14 +20,14 @@ type Failure[Item any] struct {
 
 // UpdateEach is how a background job goes through its items, so that no item stops the rest. Begin is called for each attempt at a transaction.
 //
-// A transaction takes items until it has batchBytes. One that fails is halved, and a single item that still fails is set aside, for the job to report
+// A transaction takes items until it has BatchBytes. One that fails is halved, and a single item that still fails is set aside, for the job to report
 // and to try later. What has been committed stays so. The error is that of an outage, which is no item's fault.
 func UpdateEach[Item any](ctx context.Context, db DB, home paddock.Partition, items []Item, begin func(Tx) Step[Item]) (setAside []Failure[Item], _ error) {
 	for limit := len(items); len(items) > 0; {
 		taken := 0
 		err := db.Update(ctx, home, func(tx Tx) error {
 			step, bytes := begin(tx), 0
-			for taken = 0; taken < min(limit, len(items)) && bytes < batchBytes; taken++ {
+			for taken = 0; taken < min(limit, len(items)) && bytes < BatchBytes; taken++ {
 				bytes += step(items[taken])
 			}
 			return nil

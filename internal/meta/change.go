@@ -174,10 +174,10 @@ func (a *attempt[Reply]) step(call *namespace.Call) (err error) {
 		a.receipt.Errno = uint32(a.refusal)
 		return nil
 	}
-	if err := call.FinishWriting(a.home, a.finished); err != nil {
-		return err
+	if a.verdict = call.FinishWriting(a.home, a.finished); a.verdict == nil {
+		a.reply, a.verdict = a.run(call)
 	}
-	switch a.reply, a.verdict = a.run(call); a.verdict {
+	switch a.verdict {
 	case nil:
 		a.receipt.Reply, err = any(a.reply).(wire.Message).MarshalMsg(nil)
 		return err

@@ -64,14 +64,22 @@ func (c *Call) SetIntent(r *api.SetIntentRequest) error {
 	return nil
 }
 
-// FinishWriting ends the caller's writing of files in partition p, beside another change there.
+// FinishWriting ends the caller's writing of files in partition p, beside another change there. If their records are large, it takes steps of its own first.
 func (c *Call) FinishWriting(p paddock.Partition, files []paddock.Inode) error {
-	for i, file := range files {
-		if i >= api.MaxFinished || file.Partition() != p {
+	bytes := 0
+	for i, id := range files {
+		if i >= api.MaxFinished || id.Partition() != p {
 			return syscall.EINVAL
 		}
-		if err := c.SetIntent(&api.SetIntentRequest{Change: api.Change{ID: api.CallID{Epoch: c.Epoch}}, Inode: file}); err != nil {
-			return err
+		file, err := loadFile(c.Tx, id)
+		if err != nil {
+			c.Tx.Delete(schema.IntentKey(c.Epoch, id))
+		} else if file.setWriting(c.Tx, c.Epoch, false) {
+			file.save(c.Tx)
+			bytes += file.Msgsize()
+		}
+		if bytes > kv.BatchBytes {
+			return ErrUnfinished
 		}
 	}
 	return nil
@@ -169,8 +177,8 @@ func (n node) forgetIncomplete(tx kv.Tx) (done bool) {
 }
 
 // setWriting leaves it to the caller to save the record.
-func (n node) setWriting(tx kv.Tx, epoch paddock.Epoch, is bool) {
-	_, was := n.removeIntent(epoch, 0)
+func (n node) setWriting(tx kv.Tx, epoch paddock.Epoch, is bool) (was bool) {
+	_, was = n.removeIntent(epoch, 0)
 	if is {
 		n.setIntents(append(n.intents(), schema.Intent{Epoch: epoch, State: schema.Writing, Version: n.Version, Lasting: true}))
 	}
@@ -179,6 +187,7 @@ func (n node) setWriting(tx kv.Tx, epoch paddock.Epoch, is bool) {
 	} else if was && !is {
 		tx.Delete(key)
 	}
+	return was
 }
 
 // forgetBrokenIntents is for a file that is being emptied. A mount that is writing it does not hear of that, so its intent stays.

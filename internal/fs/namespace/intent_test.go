@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/history"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 )
@@ -143,4 +145,42 @@ func TestADirectoryThatIsNeverRenamedForgetsFilesThatBarNothing(t *testing.T) {
 	if rows := tr.table(schema.IncompleteFiles); len(rows) != 1 || rows[0].Key != schema.IncompleteKey(tr.resolve("shot"), tr.resolve("shot/half")) {
 		t.Errorf("these rows are left: %q", rows)
 	}
+}
+
+func TestACallThatSavesManyLargeRecordsTakesSteps(t *testing.T) {
+	tr := newTree(t, "caches/")
+	dir, files := tr.resolve("caches"), []paddock.Inode(nil)
+	for n := range api.MaxFinished {
+		tr.must(tr.make(api.MakeRequest{Change: api.Change{ID: api.CallID{Epoch: 5}}, Dir: dir, Name: fmt.Sprint(n), Mode: syscall.S_IFREG, ToWrite: true}))
+		files = append(files, tr.resolve(fmt.Sprint("caches/", n)))
+		tr.update(func(tx kv.Tx) {
+			file, _ := load(tx, files[n])
+			for link := 0; file.hasRoomForLink(); link++ {
+				file.AddLink(schema.Link{Dir: dir, Name: fmt.Sprintf("%0255d", link)})
+			}
+			file.save(tx)
+		})
+	}
+	tr.update(func(tx kv.Tx) { history.Take(tx, tr.db.Partitions(), 0, &schema.Snapshot{}) })
+	for err := ErrUnfinished; err == ErrUnfinished; {
+		tr.update(func(tx kv.Tx) { err = (&Call{Tx: history.Keeping(tx), Epoch: 5}).FinishWriting(dir.Partition(), files) })
+	}
+	if rows := tr.table(schema.OpenIntents); len(rows) != 0 {
+		t.Errorf("%d files are still being written", len(rows))
+	}
+	tr.update(func(tx kv.Tx) { history.Take(tx, tr.db.Partitions(), 0, &schema.Snapshot{}) })
+	for reply := (&api.ExcludeReply{More: true}); reply.More; {
+		request := &api.ExcludeRequest{Dir: dir, After: reply.Last}
+		tr.must(tr.db.Update(tr.Context(), dir.Partition(), func(tx kv.Tx) (err error) {
+			reply, err = (&Call{Tx: history.Keeping(tx)}).Exclude(request)
+			return err
+		}))
+	}
+	tr.update(func(tx kv.Tx) {
+		for _, id := range files {
+			if file, _ := load(tx, id); !file.isScratch() {
+				t.Errorf("inode %d was not excluded", id)
+			}
+		}
+	})
 }

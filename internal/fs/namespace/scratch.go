@@ -66,7 +66,12 @@ func (c *Call) Exclude(r *api.ExcludeRequest) (*api.ExcludeReply, error) {
 	}
 	rows := schema.Scan[schema.Entry](c.Tx, schema.Entries.Of(dir.id).After(schema.EntryKey(dir.id, r.After)), entriesPerExclusion)
 	reply := &api.ExcludeReply{More: len(rows) == entriesPerExclusion}
+	bytes := 0
 	for _, row := range rows {
+		if bytes > kv.BatchBytes {
+			reply.More = true
+			break
+		}
 		reply.Last = schema.Name(row.Key)
 		n, err := load(c.Tx, row.Record.Inode)
 		if err != nil {
@@ -79,6 +84,7 @@ func (c *Call) Exclude(r *api.ExcludeRequest) (*api.ExcludeReply, error) {
 			n.Scratch = schema.InScratch
 			n.hide(c.Tx)
 			n.save(c.Tx)
+			bytes += n.Msgsize()
 		}
 	}
 	return reply, nil
