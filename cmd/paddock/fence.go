@@ -13,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -88,13 +89,24 @@ func (c *console) fence(ctx context.Context, name string) (latest mountStatus, e
 			return latest, err
 		}
 	}
-	for _, latest = range mounts {
-		if latest.State != stateFenced {
-			if err := fenceEpoch(latest.Epoch); err != nil {
-				return latest, err
+	// A restart that came between the listing and the fence has replaced the epoch, and was let in. Any later one is held.
+	for replaced := true; replaced; {
+		fenced := map[paddock.Epoch]bool{}
+		for _, latest = range mounts {
+			if latest.State != stateFenced {
+				if err := fenceEpoch(latest.Epoch); err != nil {
+					return latest, err
+				}
+				latest.State, fenced[latest.Epoch] = stateFenced, true
 			}
-			latest.State = stateFenced
 		}
+		if len(fenced) == 0 {
+			break
+		}
+		if mounts, err = c.epochsOf(ctx, name); err != nil {
+			return latest, err
+		}
+		replaced = slices.ContainsFunc(mounts, func(m mountStatus) bool { return fenced[m.Epoch] && lease.WasReplaced(m.Reason) })
 	}
 	wait.For(ctx, roundTrip) // so that the mount can tell that a rejoin which follows this command is the later
 	return latest, nil

@@ -44,7 +44,7 @@ func isRemount(args []string) bool {
 var optionPattern = regexp.MustCompile(`(?:"[^"]*"|[^,])+`)
 
 // runHelper is this program when it is called as mount.paddock SOURCE MOUNTPOINT [-sfnv] [-N NAMESPACE] [-o OPTIONS].
-// It leaves "paddock mount" running in the background, and returns once the mount is usable.
+// It leaves "paddock mount" running in the background, and returns once calls at the mount point reach it or wait for it.
 func runHelper(ctx context.Context, args []string) int {
 	request, err := parseHelperArgs(args)
 	if err == nil && !request.fake {
@@ -100,6 +100,11 @@ func parseHelperArgs(args []string) (*helperRequest, error) {
 	known := newMountCommand().Flags()
 	each := optionPattern.FindAllString(list, -1)
 	request.remount = slices.Contains(each, "remount")
+	// At a boot nothing would try again, and the services that come after the mount would find a local directory.
+	isForBoot := slices.Contains(each, "_netdev") || slices.Contains(each, "nofail")
+	if isForBoot && !slices.ContainsFunc(each, func(option string) bool { return strings.HasPrefix(option, "wait=") }) {
+		request.args = append(request.args, "--linger")
+	}
 	for _, option := range each {
 		// mount(8) drops a bare "suid" or "dev", which it takes for the default.
 		option = strings.TrimPrefix(option, "options=")

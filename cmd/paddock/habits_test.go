@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/paddockfs/paddock/internal/lab/clustertest"
 	"github.com/paddockfs/paddock/internal/mount/mountpoint"
@@ -140,4 +141,18 @@ func TestShellsCanCompleteCommandsAndFlags(t *testing.T) {
 	if result := clustertest.Run(t, "__complete", "credential", "issue", "--sq"); !strings.Contains(result.Stdout, "--squash-root") {
 		t.Errorf("got %+v", result)
 	}
+}
+
+func TestAMountWaitsForTheDiskCacheOfOneThatIsEnding(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--mounts", "1")
+	c.Stop("mount1")
+	cache, err := os.Open(t.TempDir())
+	must(t, err)
+	must(t, syscall.Flock(int(cache.Fd()), syscall.LOCK_EX))
+	process, err := c.Node("mount1").Start("--cache-dir", cache.Name(), "--cache-size", "64MiB")
+	must(t, err)
+	clustertest.Eventually(t, "it has begun", func() bool { return c.Node("mount1").Pid() != 0 || closed(process.Ended()) })
+	time.Sleep(time.Second) // in which it finds the cache taken
+	must(t, errors.Join(syscall.Flock(int(cache.Fd()), syscall.LOCK_UN), cache.Close(), process.Ready(t.Context())))
 }

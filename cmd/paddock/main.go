@@ -53,7 +53,7 @@ func newRootCommand() *cobra.Command {
 		newTortureCommand(),
 		newTortureLoadCommand(),
 	)
-	root.AddCommand(newVersionCommand(), newManPagesCommand())
+	root.AddCommand(newVersionCommand(), newManPagesCommand(), newPlaceholderCommand())
 	return root
 }
 

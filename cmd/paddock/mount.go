@@ -18,6 +18,7 @@ import (
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/client/diskcache"
 	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/mount"
 	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 	"github.com/paddockfs/paddock/internal/net/wire"
@@ -29,6 +30,8 @@ const (
 	mountComparePeriod = 5 * time.Minute
 	// farewellTimeout bounds the wait, at the end, to publish what is buffered and give the epoch back.
 	farewellTimeout = 8 * time.Second
+	// handoverTimeout is how long the last process of a mount that was just unmounted may keep what the next one needs.
+	handoverTimeout = farewellTimeout + 7*time.Second
 	// File data has one part in bufferShare of the memory, since each of its copies is encoded apart.
 	bufferShare         = 4
 	minMountMemoryBytes = 128 << 20
@@ -46,7 +49,13 @@ type mounter struct {
 	options        []string
 	noCache        bool
 	setsid         bool
+	supervised     bool
+	linger         bool
 	onFence        onFence
+
+	note        *mountpoint.Note
+	placeholder *mount.Placeholder // nil unless this process has mounted one
+	announced   bool
 }
 
 func newMountCommand() *cobra.Command {
@@ -72,6 +81,9 @@ work too: the source is DIR or FILE, and these flags are the options.`,
 	flags.StringVar(&m.cacheDir, "cache-dir", "", "keep the bytes of inputs in this `DIR` on the node's own disk, for later mounts too")
 	flags.Var(&m.cacheSize, "cache-size", "the most that --cache-dir may hold")
 	command.MarkFlagsRequiredTogether("cache-dir", "cache-size")
+	flags.BoolVar(&m.supervised, "supervised", false, "for a mount that is restarted automatically: stay held if the last process was fenced, and never leave the mount point bare")
+	flags.BoolVar(&m.linger, "linger", false, "once --wait is over, report success and go on waiting behind a placeholder")
+	flags.MarkHidden("linger")
 	flags.StringVar(&m.source, "source", "", "what the mount table shows as the device")
 	flags.MarkHidden("source")
 	flags.BoolVar(&m.setsid, "setsid", false, "leave the caller's process group and terminal once mounted")
@@ -81,54 +93,83 @@ work too: the source is DIR or FILE, and these flags are the options.`,
 	return command
 }
 
-func (m *mounter) run(ctx context.Context, mountpoint string) (err error) {
+func (m *mounter) run(ctx context.Context, point string) (err error) {
 	if m.memory < minMountMemoryBytes {
 		return usagef("--memory must be at least %d MiB", minMountMemoryBytes>>20)
 	}
 	tuneMount(int64(m.memory))
 	survive(syscall.SIGPIPE) // whatever reads the log may end first, as after a hangup
-	if m.mountpoint, err = filepath.Abs(mountpoint); err != nil {
+	if m.mountpoint, err = filepath.Abs(point); err != nil {
 		return err
 	}
 	if err := m.prepare(); err != nil {
 		return err
 	}
-	disk, err := m.openDisk()
+	disk, err := m.openDisk(ctx)
 	if err != nil {
 		return err
 	}
 	defer disk.Close()
-	c, err := m.join(ctx)
+	c, err := m.joinInPlace(ctx)
 	if err != nil {
-		if ctx.Err() != nil {
-			return nil // told to stop before there was anything to stop
+		if ctx.Err() != nil || errors.Is(err, errUnmounted) {
+			err = nil // told to stop before there was anything to stop
 		}
-		return err
+		return errors.Join(err, m.removePlaceholder(err))
 	}
 	c.UseDisk(disk)
 	go m.network.Keep(ctx, m.config.MetaAddrs(), mountComparePeriod)
 	if m.metrics != nil {
 		m.metrics.MustRegister(mount.Metrics()...)
 	}
-	err = mount.Run(ctx, c, mount.Config{Mountpoint: m.mountpoint, Source: m.source, Options: m.options, Ready: m.mounted, Log: m.log})
+	err = mount.Run(ctx, c, mount.Config{Mountpoint: m.mountpoint, Source: m.source, Options: m.options, Note: m.note, Supervised: m.supervised,
+		Ready: m.announce, Log: m.log})
+	return errors.Join(err, m.leave(ctx, c, err), m.removePlaceholder(err))
+}
+
+// leave publishes what the client holds and gives its epoch back, unless the outcome of mount.Run forbids that.
+func (m *mounter) leave(ctx context.Context, c *client.Client, outcome error) error {
 	farewell, cancel := context.WithTimeout(context.WithoutCancel(ctx), farewellTimeout)
 	defer cancel()
-	if errors.Is(err, mount.ErrPagesLeft) {
+	if errors.Is(outcome, mount.ErrPagesLeft) {
 		defer c.Abandon()
-		return errors.Join(err, c.FlushAll(farewell))
+		return c.FlushAll(farewell)
 	}
-	closeErr := c.Close(farewell)
-	if errors.Is(closeErr, client.ErrUnpublished) {
-		return errors.Join(err, closeErr)
+	left, _ := c.LeaseLeft()
+	stands := time.Now().Add(left)
+	err := c.Close(farewell)
+	unfenced := err == nil && time.Now().Before(stands)
+	if m.note.End(unfenced); unfenced && outcome == nil && !m.supervised {
+		m.note.Remove()
 	}
-	if closeErr != nil {
-		m.log.Warn("could not take leave of the servers; they will fence this mount when its lease ends", "err", closeErr)
+	if err != nil && !errors.Is(err, client.ErrUnpublished) {
+		m.log.Warn("could not take leave of the servers; they will fence this mount when its lease ends", "err", err)
+		return nil
 	}
 	return err
 }
 
+// removePlaceholder leaves the mount point as this process found it, unless a supervisor or a caller that was told of success expects a mount there.
+func (m *mounter) removePlaceholder(failure error) error {
+	if m.placeholder == nil || m.supervised || m.announced && failure != nil {
+		return nil
+	}
+	return m.placeholder.Remove()
+}
+
+// outlast repeats a try for as long as the error says that a process which may be ending is in the way.
+func outlast[T any](ctx context.Context, inTheWay error, try func() (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	for {
+		if got, err := try(); !errors.Is(err, inTheWay) || !wait.For(ctx, 20*time.Millisecond) {
+			return got, err
+		}
+	}
+}
+
 // openDisk returns nil if no cache on disk was asked for.
-func (m *mounter) openDisk() (*diskcache.Cache, error) {
+func (m *mounter) openDisk(ctx context.Context) (*diskcache.Cache, error) {
 	if m.cacheDir == "" && m.cacheSize == 0 {
 		return nil, nil
 	}
@@ -139,7 +180,7 @@ func (m *mounter) openDisk() (*diskcache.Cache, error) {
 	if err != nil || m.cacheDir == "" || strings.HasPrefix(dir+"/", m.mountpoint+"/") {
 		return nil, usagef("--cache-dir must be a directory outside the mount")
 	}
-	disk, err := diskcache.Open(dir, int64(m.cacheSize), m.log)
+	disk, err := outlast(ctx, diskcache.ErrInUse, func() (*diskcache.Cache, error) { return diskcache.Open(dir, int64(m.cacheSize), m.log) })
 	if err != nil {
 		return nil, fmt.Errorf("--cache-dir: %w", err)
 	}
@@ -153,7 +194,12 @@ func checkCacheSize(size byteCount) error {
 	return nil
 }
 
-func (m *mounter) mounted() {
+// announce tells whoever started this process that calls at the mount point reach the filesystem, or wait for it.
+func (m *mounter) announce() {
+	if m.announced {
+		return
+	}
+	m.announced = true
 	if m.setsid {
 		if _, err := syscall.Setsid(); err != nil {
 			m.log.Warn("could not leave the caller's process group, so its signals will reach this mount", "err", err)
@@ -177,6 +223,7 @@ func (m *mounter) prepare() (err error) {
 	}
 	host, _ := os.Hostname()
 	m.name = cmp.Or(m.name, host+":"+m.mountpoint)
+	m.handover = handoverTimeout
 	if err := m.start(cluster.MountName); err != nil {
 		return err
 	}
@@ -187,25 +234,83 @@ func (m *mounter) prepare() (err error) {
 	if err := mount.CheckMachine(!slices.Contains(m.options, "ro")); err != nil {
 		return err
 	}
-	return mountpoint.Prepare(m.mountpoint)
+	m.note = mountpoint.NewNote(m.mountpoint, m.config.Filesystem, m.name)
+	return mountpoint.Check(m.mountpoint, m.note.HasEnded)
 }
 
-func (m *mounter) join(ctx context.Context) (*client.Client, error) {
-	if m.wait > 0 {
+var errUnmounted = errors.New("the placeholder was unmounted")
+
+// joinInPlace is join, and keeps the mount point from being bare if nobody is waiting for the outcome.
+func (m *mounter) joinInPlace(ctx context.Context) (c *client.Client, err error) {
+	var overdue <-chan time.Time
+	ctx, callOff := context.WithCancelCause(ctx)
+	defer callOff(nil)
+	if m.linger {
+		overdue = time.After(m.wait)
+	} else if m.wait > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, m.wait)
 		defer cancel()
+	}
+	var unmounted <-chan struct{}
+	hold := func() (err error) {
+		if m.placeholder, err = mount.HoldPlace(m.mountpoint, m.source); m.placeholder != nil {
+			unmounted = m.placeholder.Unmounted
+		}
+		return err
+	}
+	if m.supervised || m.wait == 0 {
+		if err := hold(); err != nil {
+			return nil, err
+		}
+	}
+	joined := make(chan struct{})
+	go func() {
+		defer close(joined)
+		c, err = m.join(ctx)
+	}()
+	for {
+		select {
+		case <-joined:
+			if cause := context.Cause(ctx); err != nil && errors.Is(ctx.Err(), context.Canceled) {
+				err = cause
+			}
+			return c, err
+		case <-unmounted:
+			callOff(errUnmounted)
+			unmounted = nil
+		case <-overdue:
+			m.log.Warn("the servers have not let this mount join yet, so calls at its mount point wait")
+			if m.placeholder == nil {
+				if err := hold(); err != nil {
+					callOff(err)
+					continue
+				}
+			}
+			m.announce()
+		}
+	}
+}
+
+func (m *mounter) join(ctx context.Context) (_ *client.Client, err error) {
+	var last *lease.Predecessor
+	if m.supervised && m.onFence != resume {
+		if last, err = outlast(ctx, mountpoint.ErrRunning, m.note.Inherit); err != nil {
+			return nil, fmt.Errorf("%s: %w", m.mountpoint, err)
+		}
 	}
 	if err := m.awaitServers(ctx); err != nil {
 		return nil, cmp.Or(m.checkExpiry(m.config, cluster.MountName, m.network), err)
 	}
 	c, err := client.Start(ctx, client.Config{
 		Name: m.name, Meta: m.config.MetaAddrs(), Network: m.network, Patience: m.patience, BufferBytes: int64(m.memory) / bufferShare,
-		NoCache: m.noCache, Resume: m.onFence == resume, Log: m.log, Metrics: m.metrics,
+		NoCache: m.noCache, Resume: m.onFence == resume, Succeeds: last, OnEpoch: m.note.SetEpoch, Log: m.log, Metrics: m.metrics,
 	})
 	switch {
 	case errors.Is(err, paddock.ErrOffline):
 		return nil, fmt.Errorf("%w; mount it when \"paddock fsck\" has finished", err)
+	case errors.Is(err, paddock.ErrFenced) && last != nil:
+		return nil, fmt.Errorf("this node was fenced, and its servers are too old to let it start held (%w); end its tasks, and mount it once without --supervised", err)
 	case paddock.Transient(err):
 		return nil, fmt.Errorf("the servers gave no epoch (%w); \"paddock status\" says why", err)
 	}

@@ -31,6 +31,7 @@ type node struct {
 	name, pidfile, metricsAddr string
 	mountpoint                 string // of a mount
 	pprof                      bool
+	handover                   time.Duration // if its predecessor may take longer than cluster.Handover to end
 	connectTo                  map[string]string
 
 	config  *cluster.Config
@@ -81,7 +82,7 @@ func (n *node) ready() {
 func (n *node) servesMetrics() bool { return n.metricsAddr != "" && n.metricsAddr != "off" }
 
 func (n *node) serveMetrics() error {
-	listener, err := listen(n.metricsAddr, "--metrics", func(addr string) (net.Listener, error) { return net.Listen("tcp", addr) })
+	listener, err := n.listen(n.metricsAddr, "--metrics", func(addr string) (net.Listener, error) { return net.Listen("tcp", addr) })
 	if err != nil {
 		return err
 	}
@@ -105,8 +106,8 @@ func (n *node) serveMetrics() error {
 }
 
 // listen waits a moment for a port that the node's predecessor may still hold.
-func listen(addr, flag string, open func(string) (net.Listener, error)) (net.Listener, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), cluster.Handover)
+func (n *node) listen(addr, flag string, open func(string) (net.Listener, error)) (net.Listener, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), max(n.handover, cluster.Handover))
 	defer cancel()
 	for {
 		listener, err := open(addr)

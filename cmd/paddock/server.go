@@ -68,7 +68,7 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 	if own := s.network.Credential(); own.Role != paddock.RoleServer || own.Name != s.name {
 		return fmt.Errorf("the credential is for the %s %q; make this server's with \"paddock credential issue --role server %s\"", credential.RoleName(own.Role), own.Name, s.name)
 	}
-	listener, err := listen(cmp.Or(s.listenAddr, bindable(self.Addr)), "--listen", s.network.Listen)
+	listener, err := s.listen(cmp.Or(s.listenAddr, bindable(self.Addr)), "--listen", s.network.Listen)
 	if err != nil {
 		return err
 	}

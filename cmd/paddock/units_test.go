@@ -32,3 +32,26 @@ func TestTheMountsUnitHoldsUpNoLoginAndSparesTheGuard(t *testing.T) {
 		t.Errorf("with the kill mode %v, the guard is killed before it has dropped the pages of a mount that has ended", mode)
 	}
 }
+
+func TestTheMountsUnitKeepsItsPlaceAndItsHold(t *testing.T) {
+	const placeholder = "paddock-placeholder@%i.service"
+	unit := settingsOf(t, "paddock-mount@.service")
+	if !slices.Contains(unit["ExecStart"], "--supervised") || !slices.Contains(unit["Wants"], placeholder) || !slices.Contains(unit["After"], placeholder) {
+		t.Errorf("the unit is %v", unit)
+	}
+	if before := settingsOf(t, "paddock-placeholder@.service")["Before"]; !slices.Contains(before, "basic.target") {
+		t.Errorf("ordinary services can start before the placeholder, which only comes before %v", before)
+	}
+}
+
+func TestNoUnitGivesUp(t *testing.T) {
+	for _, name := range []string{"meta", "block", "mount", "retry"} {
+		unit := settingsOf(t, "paddock-"+name+"@.service")
+		if !slices.Equal(unit["StartLimitIntervalSec"], []string{"0"}) {
+			t.Errorf("%s has a limit on its starts", name)
+		}
+		if unit["RequiresMountsFor"] != nil && unit["OnFailure"] == nil {
+			t.Errorf("nothing starts %s if its disk comes late", name)
+		}
+	}
+}

@@ -55,6 +55,9 @@ type JoinRequest struct {
 	// Build and Level are the paddock.Build and the paddock.Level of the program that joins.
 	Build string
 	Level int
+	// Restart says that nobody has told this mount to join: it takes over from a process that has ended, whose hold it keeps.
+	// Fence is then the number that that process knew. Follows and Nonce are its own too, unless it gave its epoch back.
+	Restart bool
 }
 
 // A FenceNumber rises whenever an administrator fences a mount's name. An order to rejoin quotes one, so that a later fence overrules it.
@@ -74,6 +77,10 @@ type JoinReply struct {
 	Room     Room
 	// Cramped has the partitions that are on a full disk.
 	Cramped []paddock.Partition
+	// Fence is the number of the mount's name as it was admitted.
+	Fence FenceNumber
+	// Held answers a Restart whose predecessor was fenced. No epoch was granted.
+	Held bool
 }
 
 // Room says whether the block servers are all but full.

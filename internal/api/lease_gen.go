@@ -920,8 +920,8 @@ func (z *HeldRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *JoinReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -945,6 +945,8 @@ func (z *JoinReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, uint64(z.Fence))
+	o = msgp.AppendBool(o, z.Held)
 	return
 }
 
@@ -1042,6 +1044,26 @@ func (z *JoinReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint64
+			zb0004, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence")
+				return
+			}
+			z.Fence = FenceNumber(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Held, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1060,14 +1082,15 @@ func (z *JoinReply) Msgsize() (s int) {
 	for za0001 := range z.Cramped {
 		s += z.Cramped[za0001].Msgsize()
 	}
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.Nonce)
 	o, err = z.Purpose.MarshalMsg(o)
@@ -1089,6 +1112,7 @@ func (z *JoinRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.RoundTrip)
 	o = msgp.AppendString(o, z.Build)
 	o = msgp.AppendInt(o, z.Level)
+	o = msgp.AppendBool(o, z.Restart)
 	return
 }
 
@@ -1177,6 +1201,14 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Restart, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Restart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1191,7 +1223,7 @@ func (z *JoinRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *JoinRequest) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + z.Purpose.Msgsize() + z.Displaces.Msgsize() + z.Follows.Msgsize() + msgp.Uint64Size + msgp.DurationSize + msgp.StringPrefixSize + len(z.Build) + msgp.IntSize
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + z.Purpose.Msgsize() + z.Displaces.Msgsize() + z.Follows.Msgsize() + msgp.Uint64Size + msgp.DurationSize + msgp.StringPrefixSize + len(z.Build) + msgp.IntSize + msgp.BoolSize
 	return
 }
 

@@ -29,4 +29,6 @@ type SetRunningRequest struct {
 	Use   ProgramUse
 	// HearWriter changes nothing. It waits until a mount that is Writing has been heard from or fenced, since that may have died just after its close.
 	HearWriter bool
+	// RefuseWriter goes with HearWriter, and gives ETXTBSY if that mount is still Writing afterwards. It needs no epoch.
+	RefuseWriter bool
 }

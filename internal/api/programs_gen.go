@@ -37,8 +37,8 @@ func (z ProgramUse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SetRunningRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Change")
@@ -51,6 +51,7 @@ func (z *SetRunningRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, uint8(z.Use))
 	o = msgp.AppendBool(o, z.HearWriter)
+	o = msgp.AppendBool(o, z.RefuseWriter)
 	return
 }
 
@@ -99,6 +100,14 @@ func (z *SetRunningRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RefuseWriter, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RefuseWriter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -113,6 +122,6 @@ func (z *SetRunningRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SetRunningRequest) Msgsize() (s int) {
-	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + msgp.Uint8Size + msgp.BoolSize
+	s = 1 + z.Change.Msgsize() + z.Inode.Msgsize() + msgp.Uint8Size + msgp.BoolSize + msgp.BoolSize
 	return
 }

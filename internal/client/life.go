@@ -72,12 +72,13 @@ func (o order) leave(ctx context.Context, ended *lease.Lease) (api.FenceNumber, 
 // ended returns ErrFenced once the epoch is known to be over.
 func (l *life) ended() error { return context.Cause(l.lease.Context()) }
 
-// join takes an epoch. Follows is nil the first time.
-func (c *Client) join(ctx context.Context, follows *lease.Lease, fence api.FenceNumber) (*life, error) {
+// join takes an epoch. The request need say only what came before it.
+func (c *Client) join(ctx context.Context, request lease.Request) (*life, error) {
 	holders := new(atomic.Int64)
-	l, err := lease.Take(ctx, c.router, lease.Request{
-		Name: c.config.Name, Purpose: schema.ForMount, Open: c.files.report, Unsure: c.files.unsure, HoldsLocks: func() bool { return holders.Load() > 0 },
-		LearnOwner: c.learnOwner, Log: c.config.Log, Follows: follows, Fence: fence})
+	request.Name, request.Purpose, request.Log = c.config.Name, schema.ForMount, c.config.Log
+	request.Open, request.Unsure, request.LearnOwner = c.files.report, c.files.unsure, c.learnOwner
+	request.HoldsLocks = func() bool { return holders.Load() > 0 }
+	l, err := lease.Take(ctx, c.router, request)
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +86,26 @@ func (c *Client) join(ctx context.Context, follows *lease.Lease, fence api.Fence
 	return &life{lease: l, writer: data.NewWriter(l, c.router, c.pool, c.config.Log), holders: holders,
 		delegations: delegation.NewHolder(l.Context(), delegate{c, l}, l.Length(), c.config.Patience),
 		rejoins:     make(chan rejoinRequest), followed: make(chan struct{})}, nil
+}
+
+// joinFirst is join for a new client.
+func (c *Client) joinFirst(ctx context.Context) (*life, error) {
+	first, err := c.join(ctx, lease.Request{Succeeds: c.config.Succeeds})
+	if err != nil {
+		return nil, err
+	}
+	if !first.lease.IsAnnounced() { // the servers take a restart for a rejoin, but its old calls have ended with their process
+		first.lease.Announce()
+		first.lease.AwaitAnnouncement(ctx)
+	}
+	c.noteEpoch(first)
+	return first, nil
+}
+
+func (c *Client) noteEpoch(l *life) {
+	if c.config.OnEpoch != nil {
+		c.config.OnEpoch(l.lease.AsPredecessor())
+	}
 }
 
 // stayJoined goes from one life to the next, until the client stops.
@@ -294,7 +315,7 @@ func (c *Client) follow(ctx context.Context, ended *life, o order) (*life, error
 	c.mu.Lock()
 	c.joining = joining
 	c.mu.Unlock()
-	next, err := c.join(ctx, ended.lease, fence)
+	next, err := c.join(ctx, lease.Request{Follows: ended.lease, Fence: fence})
 	if err != nil {
 		return nil, err
 	}
@@ -307,6 +328,7 @@ func (c *Client) follow(ctx context.Context, ended *life, o order) (*life, error
 	if err != nil {
 		next.lease.Abandon()
 	} else {
+		c.noteEpoch(next)
 		c.config.Log.Info("joined again", "epoch", next.lease.Epoch(),
 			"leaving", left.Sub(began), "draining", drained.Sub(left), "joining", time.Since(drained))
 	}

@@ -37,10 +37,16 @@ type runs struct {
 	sure, maybe api.ProgramUse
 }
 
-// beginRun counts a run even if it fails. A held mount runs its programs unprotected.
+// beginRun counts a run even if it fails. A held mount can store nothing, so it only asks for a writer, and keeps no later one out.
 func (f *file) beginRun(ctx context.Context) error {
 	f.runs.count.Add(1)
-	return f.beginUse(ctx, true)
+	if err := f.beginUse(ctx, true); err != nil || !f.client.Held() {
+		return err
+	}
+	return outlastExit(ctx, func() error {
+		_, err := ask(ctx, f.client, f.inode.Partition(), api.SetRunning, &api.SetRunningRequest{Inode: f.inode, HearWriter: true, RefuseWriter: true})
+		return err
+	})
 }
 
 func (f *file) endRun() {

@@ -84,3 +84,21 @@ func TestAProgramThatIsOpenForWritingIsNeverRunAndWrittenAtOnce(t *testing.T) {
 		b.expectPublished("program", []byte("two"))
 	})
 }
+
+func TestAHeldMountStartsNoProgramThatAnotherIsWriting(t *testing.T) {
+	runHolding(t, func(b bench) {
+		ctx, other := b.Context(), b.Mounts[1].Client()
+		writer, err := other.Create(ctx, root, paddock.Root, "program", 0o755, os.O_WRONLY)
+		b.Must(err)
+		b.Must(errors.Join(writer.WriteAt(ctx, []byte("half"), 0), writer.Sync(ctx), b.Fence(b.client.Epoch())))
+		if time.Sleep(b.Shape.Lease); !b.client.Held() {
+			b.Fatal("the mount is not held")
+		}
+		_, err = b.client.Open(ctx, root, writer.Inode(), client.OpenToExecute)
+		b.expectErrno("a start before the writer's close", err, syscall.ETXTBSY)
+		b.Must(writer.Close(ctx))
+		running, err := b.client.Open(ctx, root, writer.Inode(), client.OpenToExecute)
+		b.Must(err)
+		running.Release()
+	})
+}

@@ -70,11 +70,10 @@ func holder(path string) int {
 	return int(query.Pid)
 }
 
-// release helps a killed mount to finish dying. One of its threads may be asleep in the
-// kernel, behind a request that it will now never answer. Only aborting the mount wakes it.
+// release helps a killed mount to finish dying.
 func release(pid int, point string) {
 	if point != "" && doomed(pid) {
-		mountpoint.Detach(point)
+		mountpoint.Release(point)
 	}
 }
 

@@ -27,22 +27,22 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 	}
 	record := &schema.Epoch{Name: request.Name, Build: request.Build, Holder: peer.Name, Purpose: request.Purpose, Nonce: request.Nonce, LeaseNanoseconds: int64(t.Length),
 		Follows: request.Follows, Level: request.Level}
-	epoch, displaced, err := t.admitInTurn(ctx, record, request.Fence)
-	for err == nil && epoch == 0 {
+	admitted, err := t.admitInTurn(ctx, record, request)
+	for err == nil && admitted.epoch == 0 && !admitted.held {
 		// Until its fence is recorded, the earlier mount could undo what the new one does.
-		earlier := displaced[0]
+		earlier := admitted.displaced[0]
 		if request.Displaces != earlier {
 			return &api.JoinReply{InTheWay: earlier}, nil
 		}
 		if err = t.fenceNow(ctx, earlier, reasonReplaced); err == nil {
-			epoch, displaced, err = t.admitInTurn(ctx, record, request.Fence)
+			admitted, err = t.admitInTurn(ctx, record, request)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	t.meet(ctx, epoch, request.RoundTrip)
-	for _, old := range displaced {
+	t.meet(ctx, admitted.epoch, request.RoundTrip)
+	for _, old := range admitted.displaced {
 		fenced, err := t.startFence(ctx, old, reasonReplaced)
 		if err == nil && request.Purpose == schema.ForCheck {
 			err = t.await(ctx, fenced) // the checker must be alone
@@ -51,8 +51,8 @@ func (t *term) join(ctx context.Context, request *api.JoinRequest) (*api.JoinRep
 			return nil, err
 		}
 	}
-	return &api.JoinReply{Epoch: epoch, Lease: t.Length, Partitions: t.DB.Partitions(), SquashRoot: peer.SquashRoot,
-		Time: time.Now().UnixNano(), Room: t.Room(), Cramped: t.cramped()}, nil
+	return &api.JoinReply{Epoch: admitted.epoch, Lease: t.Length, Partitions: t.DB.Partitions(), SquashRoot: peer.SquashRoot,
+		Time: time.Now().UnixNano(), Room: t.Room(), Cramped: t.cramped(), Fence: admitted.fence, Held: admitted.held}, nil
 }
 
 // meet makes the epoch a tenant at once, for a census or a fence that comes before its first renewal.

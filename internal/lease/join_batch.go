@@ -15,18 +15,32 @@ const maxJoinsAtOnce = 64
 
 // A joiner is one call of admit.
 type joiner struct {
-	ctx    context.Context
-	record *schema.Epoch
-	quoted api.FenceNumber
+	ctx     context.Context
+	record  *schema.Epoch
+	request *api.JoinRequest
 
-	decided   chan struct{} // closed once the rest are set
-	epoch     paddock.Epoch
-	displaced []paddock.Epoch
-	err       error
+	decided chan struct{} // closed once the rest are set
+	admission
+	err error
 }
 
-func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, quoted api.FenceNumber) (epoch paddock.Epoch, displaced []paddock.Epoch, err error) {
-	j := &joiner{ctx: ctx, record: record, quoted: quoted, decided: make(chan struct{})}
+// An admission has the new epoch, and those that must end to make way for it.
+type admission struct {
+	epoch     paddock.Epoch
+	displaced []paddock.Epoch
+	fence     api.FenceNumber
+	held      bool
+}
+
+func (j *joiner) decide(tx kv.Tx) {
+	j.admission, j.err = admission{fence: fenceNumber(tx, j.record.Name)}, nil
+	if j.held = j.request.Restart && inheritsHold(tx, j.record, j.request.Fence); !j.held {
+		j.epoch, j.displaced, j.err = admit(tx, j.record, j.request.Fence)
+	}
+}
+
+func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, request *api.JoinRequest) (admission, error) {
+	j := &joiner{ctx: ctx, record: record, request: request, decided: make(chan struct{})}
 	t.mu.Lock()
 	t.joiners = append(t.joiners, j)
 	t.mu.Unlock()
@@ -36,9 +50,9 @@ func (t *term) admitInTurn(ctx context.Context, record *schema.Epoch, quoted api
 			t.admitAll(t.nextJoiners())
 			<-t.joining
 		case <-j.decided:
-			return j.epoch, j.displaced, j.err
+			return j.admission, j.err
 		case <-ctx.Done():
-			return 0, nil, ctx.Err()
+			return admission{}, ctx.Err()
 		}
 	}
 }
@@ -59,7 +73,7 @@ func (t *term) admitAll(joiners []*joiner) {
 	}
 	err := t.DB.Update(t.ctx, paddock.Control, func(tx kv.Tx) error {
 		for _, j := range joiners {
-			j.epoch, j.displaced, j.err = admit(tx, j.record, j.quoted)
+			j.decide(tx)
 		}
 		return nil
 	})
@@ -72,7 +86,7 @@ func (t *term) admitAll(joiners []*joiner) {
 			continue
 		}
 		if err != nil {
-			j.epoch, j.displaced, j.err = 0, nil, err
+			j.admission, j.err = admission{}, err
 		}
 		close(j.decided)
 	}

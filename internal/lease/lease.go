@@ -57,6 +57,8 @@ type Request struct {
 	// Follows is the last lease of a mount that is rejoining, or nil.
 	Follows *Lease
 	Fence   api.FenceNumber
+	// Succeeds, unless it is nil, is what the last process of a restarted mount has left. If that was fenced, the lease has ended from the start.
+	Succeeds *Predecessor
 }
 
 // A Lease is the holder's side of an epoch.
@@ -98,10 +100,20 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 		join.Nonce, join.Follows, join.Fence = last.nonce, last.Epoch(), request.Fence
 		request.Follows = nil // or each lease would keep all earlier ones in memory
 	}
+	last := request.Succeeds
+	if last != nil {
+		last.succeed(join)
+	}
 	asked := time.Now()
 	reply, err := askToJoin(ctx, router, join)
 	if err != nil {
 		return nil, err
+	}
+	if join.Follows != 0 {
+		reply.Fence = join.Fence // the answer to a repeated request may be from after a later fence
+	}
+	if reply.Held && last != nil {
+		reply.Epoch, reply.Fence, join.Nonce = last.Epoch, last.Fence, last.Nonce
 	}
 	l := &Lease{request: request, router: router, nonce: join.Nonce, granted: *reply,
 		stopped: make(chan struct{}), seals: make(chan paddock.Token, 1), announced: make(chan struct{}), renewNow: wait.NewBell()}
@@ -116,6 +128,9 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	l.space.saidLow = wait.NewBell()
 	l.noteSpace(reply.Room, reply.Cramped)
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	if reply.Held {
+		l.cancel(fmt.Errorf("epoch %d: %w", l.Epoch(), paddock.ErrFenced))
+	}
 	go l.keepAlive()
 	go l.answerHails()
 	return l, nil

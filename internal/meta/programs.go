@@ -17,23 +17,29 @@ func (f *files) setRunning(ctx context.Context, r *api.SetRunningRequest) (*wire
 		return nil, syscall.EROFS
 	}
 	if r.HearWriter {
-		return &wire.Empty{}, f.hearWriter(ctx, r.Inode, r.ID.Epoch)
+		return &wire.Empty{}, f.hearWriter(ctx, r)
 	}
 	return change(ctx, f, r.Inode.Partition(), &r.Change, func(c *namespace.Call) (*wire.Empty, error) { return &wire.Empty{}, c.SetRunning(r) })
 }
 
 // hearWriter returns once the mount that writes the program has answered a census, or has been fenced.
-func (f *files) hearWriter(ctx context.Context, program paddock.Inode, asker paddock.Epoch) error {
-	question := &api.CensusRequest{Partition: program.Partition()}
+func (f *files) hearWriter(ctx context.Context, r *api.SetRunningRequest) error {
+	question := &api.CensusRequest{Partition: r.Inode.Partition()}
 	if err := f.exists(question.Partition); err != nil {
 		return err
 	}
-	err := f.store.View(ctx, question.Partition, func(tx kv.Tx) error {
-		question.Of = namespace.UserBeside(tx, program, asker, api.Writing)
+	findWriter := func(tx kv.Tx) error {
+		question.Of = namespace.UserBeside(tx, r.Inode, r.ID.Epoch, api.Writing)
 		return nil
-	})
-	if err == nil && question.Of != 0 {
-		_, err = route.Call(ctx, f.store.Router(), paddock.Control, api.Census, question)
 	}
-	return err
+	if err := f.store.View(ctx, question.Partition, findWriter); err != nil || question.Of == 0 {
+		return err
+	}
+	if _, err := route.Call(ctx, f.store.Router(), paddock.Control, api.Census, question); err != nil || !r.RefuseWriter {
+		return err
+	}
+	if err := f.store.View(ctx, question.Partition, findWriter); err != nil || question.Of == 0 {
+		return err
+	}
+	return syscall.ETXTBSY
 }

@@ -85,6 +85,9 @@ func (fs *filesystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.St
 	if in.Fh != fusedev.WholeFilesystem && in.Fh != fusedev.Unmounting {
 		return fuse.OK
 	}
+	if in.Fh == fusedev.Unmounting {
+		fs.destroyed.Store(true)
+	}
 	r := fs.begin(cancel, &in.InHeader)
 	if in.Fh == fusedev.WholeFilesystem && r.asker().MayBeIn(unix.SYS_SYNCFS) {
 		return r.endChange(fs.syncAll(r.ctx))

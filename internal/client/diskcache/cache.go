@@ -68,6 +68,9 @@ type write struct {
 	done  chan error // may be nil
 }
 
+// ErrInUse is what Open says of a directory that another process has.
+var ErrInUse = errors.New("is in use by another mount")
+
 // Open takes over a directory, which it makes if need be. What is there already is taken in by and by.
 func Open(path string, limitBytes int64, log *slog.Logger) (_ *Cache, err error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
@@ -98,7 +101,7 @@ func (c *Cache) claim() (err error) {
 	case int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() || info.Mode()&0o022 != 0:
 		err = errors.New("can be written by other users")
 	case syscall.Flock(int(c.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil:
-		err = errors.New("is in use by another mount")
+		err = ErrInUse
 	}
 	if err != nil {
 		c.lock.Close()

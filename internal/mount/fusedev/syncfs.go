@@ -13,6 +13,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 )
 
 // The kernel answers syncfs(2) and sync(2) by itself, with success, for a mount of type fuse. Since Linux 6.18 it
@@ -51,7 +53,7 @@ func kernelPassesSyncsOn() bool {
 }
 
 // attachWithSyncs is attachAsRoot for type fuseblk.
-func (d *Device) attachWithSyncs(mountpoint, source, name string, words []string) (int, error) {
+func (d *Device) attachWithSyncs(point, source, name string, words []string) (int, error) {
 	// The end of such a filesystem waits for our answer, and no signal ends that wait. If we are killed as the last
 	// process of a mount namespace, the kernel ends its mounts before it closes our files, and would wait for ever.
 	// A descriptor of the namespace, never closed, puts that off until our files have been closed, /dev/fuse among them.
@@ -83,7 +85,7 @@ func (d *Device) attachWithSyncs(mountpoint, source, name string, words []string
 		return 0, fmt.Errorf("/dev/fuse: %w", err)
 	}
 	settings := fmt.Sprintf("subtype=%s,fd=%d,rootmode=%o,user_id=0,group_id=%d", name, fd, unix.S_IFDIR, os.Getegid())
-	if err := mountOn(loop, mountpoint, filepath.Clean(source), append(strings.Split(settings, ","), words...)); err != nil {
+	if err := mountOn(loop, point, filepath.Clean(source), append(strings.Split(settings, ","), words...)); err != nil {
 		unix.Close(fd)
 		return 0, err
 	}
@@ -145,7 +147,7 @@ func takeLoopDevice(control *os.File, back func(loop *os.File) error) (*os.File,
 	return loop, nil
 }
 
-func mountOn(device *os.File, mountpoint, source string, words []string) error {
+func mountOn(device *os.File, point, source string, words []string) error {
 	context, err := unix.Fsopen("fuseblk", unix.FSOPEN_CLOEXEC)
 	if err != nil {
 		return fmt.Errorf("fuseblk: %w", err)
@@ -166,7 +168,7 @@ func mountOn(device *os.File, mountpoint, source string, words []string) error {
 		return err
 	}
 	defer unix.Close(mount)
-	return unix.MoveMount(mount, "", unix.AT_FDCWD, mountpoint, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS)
+	return mountpoint.Attach(mount, point)
 }
 
 // configure leaves out the words that are for the mount and not for its filesystem. "ro" is for both.

@@ -1,0 +1,30 @@
+package mount
+
+import (
+	"errors"
+	"time"
+)
+
+// ErrPagesLeft means that the epoch must be left to expire.
+var ErrPagesLeft = errors.New("the mount's guard has yet to drop the kernel's pages")
+
+// end is the one way in which a mount ends, unless its process is killed. It stops lending, takes what was stored to maps,
+// has the pages dropped, and ends the connection. Only then may the epoch be given back, since that ends the grants and the delegations.
+func (fs *filesystem) end() (err error) {
+	if lapse := fs.loans.stop(); !fs.destroyed.Load() {
+		time.Sleep(time.Until(lapse))
+	}
+	fs.loans.forget()
+	if !fs.device.Severed() {
+		err = fs.takeAllStores()
+		fs.client.NoteReturnedCalls()
+		fs.device.EndSyncs()
+	}
+	fs.device.Close()
+	select {
+	case <-fs.device.Guard.Done():
+		return err
+	case <-time.After(fs.client.Patience()):
+		return errors.Join(err, ErrPagesLeft)
+	}
+}

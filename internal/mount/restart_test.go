@@ -1,0 +1,178 @@
+package mount_test
+
+import (
+	"encoding/binary"
+	"os"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/cluster"
+	"github.com/paddockfs/paddock/internal/lab/clustertest"
+	"github.com/paddockfs/paddock/internal/mount/mountpoint"
+)
+
+// An ending is one way in which a mount that is in use can end.
+type ending func(*cluster.Process, string)
+
+var endings = map[string]ending{
+	"SIGTERM": func(p *cluster.Process, _ string) { p.Signal(syscall.SIGTERM) },
+	"SIGKILL": func(p *cluster.Process, _ string) { p.Signal(syscall.SIGKILL) },
+}
+
+// supervise starts mount1 as its unit does.
+func supervise(t *testing.T, c *clustertest.Cluster) *cluster.Process {
+	t.Helper()
+	process, err := c.Node("mount1").Start("--supervised", "--wait", "0")
+	must(t, err)
+	must(t, process.Ready(t.Context()))
+	return process
+}
+
+// watchPlace fails the test if a name that exists is ever reported missing before the watch is ended.
+func watchPlace(t *testing.T, path string) (end func()) {
+	var ended atomic.Bool
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for ; !ended.Load(); time.Sleep(100 * time.Microsecond) {
+			if unix.Access(path, unix.F_OK) == unix.ENOENT {
+				t.Error("the mount point was a bare directory")
+				return
+			}
+		}
+	})
+	return func() { ended.Store(true); watching.Wait() }
+}
+
+// shown returns the first byte of the map and of a sendfile, leaving out those that give an error.
+func shown(t *testing.T, f *os.File, pages []byte) string {
+	out, in, err := os.Pipe()
+	must(t, err)
+	defer out.Close()
+	unix.Write(int(in.Fd()), pages[:1])
+	unix.Sendfile(int(in.Fd()), int(f.Fd()), new(int64), 1)
+	in.Close()
+	got := make([]byte, 2)
+	n, _ := out.Read(got)
+	return string(got[:n])
+}
+
+func TestEachEndOfAMountLeavesNoOldMapNoBarePlaceAndTheSameHold(t *testing.T) {
+	c := smallCluster(t, "--lease", "4s")
+	c.Stop("mount1")
+	put(t, c.Mount(2), "scene", nil)
+	process := supervise(t, c)
+	defer watchPlace(t, c.Mount(1, "scene"))()
+	for name, end := range endings {
+		for _, fenced := range []bool{false, true} {
+			put(t, c.Mount(2), name, []byte("old"))
+			f := open(t, c.Mount(1), name, os.O_RDONLY)
+			pages, err := unix.Mmap(int(f.Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED)
+			must(t, err)
+			if got := shown(t, f, pages); got != "oo" {
+				t.Fatalf("before %s the file shows %q", name, got)
+			}
+			if fenced {
+				c.Must("fence", "mount1")
+			}
+			end(process, c.Mount(1))
+			<-process.Ended()
+			process = supervise(t, c)
+			put(t, c.Mount(2), name, []byte("new"))
+			if got := shown(t, f, pages); got != "" {
+				t.Errorf("after %s and an overwrite, the map and sendfile show %q", name, got)
+			}
+			unix.Munmap(pages)
+			f.Close()
+			expectContent(t, c.Mount(1), name, []byte("new"))
+			if fenced {
+				expectErrno(t, "a removal after a fence and "+name, unix.Unlink(c.Mount(1, name)), syscall.EROFS)
+				clustertest.Eventually(t, "it is listed as held", func() bool { return slices.Contains(c.Status().Held(), "mount1") })
+				c.Rejoin(1)
+			}
+			must(t, unix.Unlink(c.Mount(1, name)))
+		}
+	}
+}
+
+func TestAHoldOutlastsUnmountsAndRestartsUntilARelease(t *testing.T) {
+	c := smallCluster(t, "--mounts", "1", "--lease", "2s")
+	epoch := c.Status().Live("mount1")
+	c.Kill("mount1")
+	clustertest.Eventually(t, "its lease has run out", func() bool { return c.Status().Fenced(epoch) })
+	for range 2 {
+		process := supervise(t, c)
+		expectErrno(t, "a change", unix.Mkdir(c.Mount(1, "held"), 0o755), syscall.EROFS)
+		must(t, unix.Unmount(c.Mount(1), unix.MNT_DETACH))
+		<-process.Ended()
+	}
+	supervise(t, c)
+	clustertest.Eventually(t, "it is listed as held", func() bool { return slices.Contains(c.Status().Held(), "mount1") })
+	c.Must("release", "mount1")
+	must(t, unix.Mkdir(c.Mount(1, "released"), 0o755))
+
+	c.Must("fence", "mount1")
+	c.Kill("mount1")
+	c.Restart("mount1")
+	must(t, unix.Mkdir(c.Mount(1, "mounted afresh"), 0o755))
+}
+
+func TestCallsWaitAtTheMountPointUntilTheServersHaveCome(t *testing.T) {
+	c := smallCluster(t, "--mounts", "1")
+	put(t, c.Mount(1), "scene", []byte("lights"))
+	for _, flags := range [][]string{{"--wait", "0"}, {"--linger", "--wait", "100ms"}} {
+		c.Stop("mount1")
+		c.Pause("meta1")
+		_, err := c.Node("mount1").Start(flags...)
+		must(t, err)
+		clustertest.Eventually(t, "the place is kept", func() bool { return !mountpoint.IsBare(c.Mount(1)) })
+		var calls sync.WaitGroup
+		begin(t, &calls, unix.SYS_MKDIRAT, func() {
+			if err := unix.Mkdir(c.Mount(1, "scene"), 0o755); err != unix.EEXIST {
+				t.Errorf("with %v, a mkdir that came before the servers gave %v", flags, err)
+			}
+		})
+		c.Resume("meta1")
+		calls.Wait()
+		expectContent(t, c.Mount(1), "scene", []byte("lights"))
+	}
+	if c.Stop("mount1"); !mountpoint.IsBare(c.Mount(1)) {
+		t.Error("a mount that nothing supervises has left something behind")
+	}
+}
+
+func TestStoppingAMountKeepsEveryStoreThatDidNotFault(t *testing.T) {
+	c := smallCluster(t)
+	for round := range 3 {
+		put(t, c.Mount(2), "counter", make([]byte, 8))
+		f := open(t, c.Mount(1), "counter", os.O_RDWR)
+		pages, unmap := mapShared(t, f)
+		var stored atomic.Uint64
+		var storing sync.WaitGroup
+		storing.Go(func() {
+			defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+			defer func() { recover() }()
+			for {
+				atomic.StoreUint64((*uint64)(unsafe.Pointer(&pages[0])), stored.Load()+1)
+				stored.Add(1)
+			}
+		})
+		clustertest.Eventually(t, "it stores", func() bool { return stored.Load() > 0 })
+		c.Stop("mount1")
+		storing.Wait()
+		unmap()
+		f.Close()
+		got, err := os.ReadFile(c.Mount(2, "counter"))
+		if must(t, err); binary.NativeEndian.Uint64(got) != stored.Load() {
+			t.Errorf("in round %d the file has store %d, and the last that succeeded was %d", round, binary.NativeEndian.Uint64(got), stored.Load())
+		}
+		c.Restart("mount1")
+	}
+}
