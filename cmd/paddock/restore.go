@@ -23,8 +23,8 @@ import (
 const progressPause = 10 * time.Second
 
 type restoreOptions struct {
-	to                            host.Point
-	acceptLoss, forgetRevocations bool
+	to                                           host.Point
+	acceptLoss, keepLaterSets, forgetRevocations bool
 	// blocks has the addresses of added block servers that have moved.
 	blocks map[string]string
 }
@@ -76,6 +76,7 @@ Run it where the authority is, since the servers must be told what was revoked a
 	output.addFlags(command)
 	command.Flags().StringVar((*string)(&options.to), "to", "", "if the servers were stopped during a backup, whether to go back to its beginning or keep all that they have: `backup|latest`")
 	command.Flags().BoolVar(&options.acceptLoss, "accept-loss", false, "go back to a backup although the running block servers lack some of its data")
+	command.Flags().BoolVar(&options.keepLaterSets, "keep-later-sets", false, "go on although only some of the fixed sets were put back")
 	command.Flags().BoolVar(&options.forgetRevocations, "forget-revocations", false, "do without the authority's notes of what was revoked after the backup; servers on other machines need the file "+credential.ForgetFile+" in their data directories")
 	command.Flags().StringToStringVar(&options.blocks, "block", nil, "where a block server that is not in cluster.json has moved to: `NAME=HOST:PORT`")
 	return command
@@ -102,7 +103,7 @@ func (c *console) restore(ctx context.Context, options restoreOptions, extend fu
 			return nil, err
 		}
 	}
-	restored, err := host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: options.to, CheckData: data.Check, Prepare: c.prepareForRestore})
+	restored, err := host.Restore(ctx, c.pool, c.config.MetaAddrs(), host.RestoreOptions{To: options.to, KeepLaterSets: options.keepLaterSets, CheckData: data.Check, Prepare: c.prepareForRestore})
 	if err == nil {
 		// The servers store that their lists are complete, and may be stopped as soon as this returns. The restore stands whatever happens here.
 		if c.prepareForRestore(ctx, restored.Addrs) != nil {

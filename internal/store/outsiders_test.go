@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/paddockfs/paddock/internal/store/host"
 )
 
 // onTwoSets runs a test on a booted cluster whose partition 0 is on the first set, and partition 1 on the second.
@@ -85,7 +87,7 @@ func TestASetThatWentBackOnPurposeIsRestored(t *testing.T) {
 		c.putBack(set)
 		c.start(set...)
 		c.expectStandingBy(set)
-		restored, err := c.restore()
+		restored, err := host.Restore(within(t, 20*time.Second), c.admin, c.founders(), host.RestoreOptions{KeepLaterSets: true})
 		if c.must(err); !restored.Uneven {
 			t.Error("the sets pass for being of one moment")
 		}

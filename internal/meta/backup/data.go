@@ -73,7 +73,11 @@ func (c *DataCheck) Check(ctx context.Context, source host.Source, to host.Point
 	if err := r.readAll(ctx); err != nil {
 		return report, err
 	}
-	return r.verdict()
+	report, err := r.verdict()
+	for p := paddock.Partition(0); int(p) < source.Partitions() && err == nil; p++ {
+		err = scan(ctx, source, kv.Only(schema.Salvaged.Key(p)), func(kv.Key, []byte) { report.Unrepaired = true })
+	}
+	return report, err
 }
 
 // areMostPinned allows for a server that was down when a backup ended, which still has its pin.

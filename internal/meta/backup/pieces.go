@@ -46,7 +46,7 @@ type reading struct {
 	isFinal bool
 }
 
-// A stretch is some of a piece that a file needs.
+// A stretch is all or some of a piece that is in use.
 type stretch struct {
 	schema.Piece
 	extent  host.Row
@@ -96,13 +96,18 @@ func (r *reading) readPartition(ctx context.Context, p paddock.Partition) error 
 	})
 }
 
-// stretchesOf leaves rows that make no sense to the checker. They are no flaw of a copy, which has checksums of its own.
+// stretchesOf returns whole pieces, since a snapshot may use what the extents do not.
+// It leaves rows that make no sense to the checker. They are no flaw of a copy, which has checksums of its own.
 func stretchesOf(p paddock.Partition, extents []host.Row) (stretches []*stretch) {
+	seen := map[kv.Key]bool{}
 	for _, row := range extents {
-		if e := schema.Decoded[schema.Extent](row.Value); e != nil && e.Piece.Arena != schema.LostArena {
-			if part, ok := e.Piece.Covering(uint64(e.Skip), uint64(e.Skip)+uint64(e.Length)); ok {
-				stretches = append(stretches, &stretch{Piece: part, extent: row, owner: schema.OwnerKey(p, e.Piece.Arena, e.Piece.Offset)})
-			}
+		e := schema.Decoded[schema.Extent](row.Value)
+		if e == nil || e.Piece.Arena == schema.LostArena {
+			continue
+		}
+		owner := schema.OwnerKey(p, e.Piece.Arena, e.Piece.Offset)
+		if whole, ok := e.Piece.Covering(0, uint64(e.Piece.Length)); ok && !seen[owner] {
+			seen[owner], stretches = true, append(stretches, &stretch{Piece: whole, extent: row, owner: owner})
 		}
 	}
 	return stretches

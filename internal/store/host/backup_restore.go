@@ -29,6 +29,12 @@ import (
 // Servers take nothing from an earlier incarnation. One that hears of a later one gives up its disk and is refilled, whether that
 // was put back too or has the history that was abandoned. A restore that is cut short is simply run again.
 
+// These are stored under restoringKey from the second step until every partition has a leader.
+const (
+	restoringEven = 1 + iota
+	restoringUneven
+)
+
 // Restored is the outcome of a restore.
 type Restored struct {
 	Incarnation uint64 `json:"incarnation"`
@@ -58,16 +64,21 @@ const (
 // RestoreOptions say what a restore may go back to.
 type RestoreOptions struct {
 	To Point
+	// KeepLaterSets says that only some of the fixed sets were meant to go back.
+	KeepLaterSets bool
 	// CheckData, if set, asks the block servers for the data that the metadata needs. Its failure refuses the restore.
 	CheckData func(context.Context, Source, Point) (DataReport, error)
 	// Prepare, if set, is given the addresses of servers before they are asked what they hold. Its failure refuses the restore.
 	Prepare func(ctx context.Context, addrs []string) error
 }
 
-// A DataReport is what the operator has agreed to do without. Its fields are as in Restored.
+// A DataReport is what a restore has to do without.
 type DataReport struct {
+	// These are as in Restored, and the operator has agreed to them.
 	Lacking bool
 	Awaited []string
+	// Unrepaired says that some partition has gone back in time before, and still awaits its repair.
+	Unrepaired bool
 }
 
 // Restore declares that the disks of the metadata servers were put back on purpose. It finds them through those at
@@ -91,17 +102,19 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 	if err != nil {
 		return nil, err
 	}
-	result := &Restored{Incarnation: nextGeneration(servers), Uneven: data.Lacking, Lacking: data.Lacking, Awaited: data.Awaited}
+	result := &Restored{Incarnation: nextGeneration(servers), Lacking: data.Lacking, Awaited: data.Awaited}
 	request := &restoreRequest{Incarnation: result.Incarnation, Roster: newestRoster(servers)}
 	if backup := backupAmong(servers); backup != nil {
 		request.Backup, result.Backup = backup.Backup, backup.Began()
 		if err := orderAll(ctx, pool, servers, checkBackup, func(survivor) *BackupRequest { return &BackupRequest{backup.Backup} }); err != nil {
 			return nil, err
 		}
+	} else {
+		request.Uneven = areUneven(servers)
 	}
+	result.Uneven = request.Uneven || data.Lacking || data.Unrepaired
 	for _, s := range servers {
 		result.Servers, result.Addrs = append(result.Servers, s.Name), append(result.Addrs, s.addr)
-		result.Uneven = result.Uneven || request.Backup == 0 && (slices.ContainsFunc(servers, s.isLaterThan) || slices.ContainsFunc(servers, s.overheardMoreOf))
 	}
 	if err := orderAll(ctx, pool, servers, orderRestore, func(survivor) *restoreRequest { return request }); err != nil {
 		return nil, cutShort(err)
@@ -121,6 +134,13 @@ func Restore(ctx context.Context, pool *wire.Pool, addrs []string, options Resto
 		}
 		return share
 	}))
+}
+
+// areUneven reports whether the disks were copied at different moments.
+func areUneven(servers []survivor) bool {
+	return slices.ContainsFunc(servers, func(s survivor) bool {
+		return s.Uneven || slices.ContainsFunc(servers, s.isLaterThan) || slices.ContainsFunc(servers, s.overheardMoreOf)
+	})
 }
 
 func cutShort(err error) error {
@@ -174,7 +194,7 @@ func gather(ctx context.Context, pool *wire.Pool, addrs []string, options Restor
 		return nil, err
 	}
 	for _, s := range servers {
-		if err := s.checkAmong(servers); err != nil {
+		if err := s.checkAmong(servers, options.KeepLaterSets); err != nil {
 			return nil, err
 		}
 	}
@@ -189,13 +209,15 @@ func newestRoster(servers []survivor) *roster.Roster {
 }
 
 // checkAmong refuses a server that was not put back with the others. Its copies would be the latest, and would undo the restore.
-func (s survivor) checkAmong(servers []survivor) error {
+func (s survivor) checkAmong(servers []survivor, keepLaterSets bool) error {
 	for _, other := range servers {
 		switch {
 		case witness.Founding(s.Founding).Conflicts(witness.Founding(other.Founding)):
 			return fmt.Errorf("the disks of %s and %s are from different formattings of this filesystem; stop the one that is wrong", s.Name, other.Name)
 		case s.Current && s.isLaterThan(other):
 			return fmt.Errorf("%s has not been put back, and its disk is later than %s's; put it back too, or stop it", s.Name, other.Name)
+		case s.Current && s.overheardMoreOf(other) && !keepLaterSets:
+			return fmt.Errorf(`%s has not been put back, and its disk is later than %s's; put its set back too or, if only some sets are to go back, give "--keep-later-sets"`, s.Name, other.Name)
 		}
 	}
 	return nil
@@ -236,9 +258,16 @@ func (n *node) mayRestore(found past) error {
 
 // reincarnate is the second step. The batch also gets the incarnation, with the start's mark.
 func (n *node) reincarnate(batch *pebble.Batch) error {
+	if n.order.restore.Uneven {
+		// The marks that show it are forgotten as the witnesses learn of the incarnation, so this cannot wait for the batch.
+		if err := n.disk.Log.Set(restoringKey, disk.Encode(disk.Numbers{restoringUneven}), pebble.Sync); err != nil {
+			return err
+		}
+	} else {
+		batch.Set(restoringKey, disk.Encode(disk.Numbers{restoringEven}), nil)
+	}
 	n.incarnation.Store(n.order.restore.Incarnation)
 	n.restoring.Store(true)
-	batch.Set(restoringKey, disk.Encode(disk.Numbers{1}), nil)
 	return cmp.Or(n.replaceRoster(n.order.restore.Roster), n.retireReplicas(batch), n.panel.Own.Learn(n.ctx, n.Origin(), n.incarnation.Load()))
 }
 

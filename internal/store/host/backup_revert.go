@@ -88,13 +88,16 @@ func (m *Manifest) parts(servers []survivor) (parts []survivor, _ error) {
 	return parts, nil
 }
 
-// takeOrder returns the order for the next node. If that is to restore a backup, the databases have been replaced.
+// takeOrder returns the order for the next node. If that is to restore or load a backup, the databases have been replaced.
 func (h *Host) takeOrder() *order {
 	o := cmp.Or(h.pending.Load(), &order{})
-	if o.restore == nil || o.restore.Backup == 0 {
-		return o
+	var err error
+	if o.load != nil {
+		err = h.revertToBackup(o.load.backup, o.load.partitions)
+	} else if o.restore != nil && o.restore.Backup != 0 {
+		err = h.revertToBackup(o.restore.Backup, nil)
 	}
-	if err := h.revertToBackup(o.restore.Backup); err != nil {
+	if err != nil {
 		h.refuse(o, unusable(err))
 		return &order{}
 	}
@@ -117,7 +120,8 @@ func (n *node) removeRestored() error {
 
 // revertToBackup deletes the server's databases, which must not be open, and makes new ones from its
 // part of the backup, which has been checked. Each partition's voters are then those that had saved it. If it is cut short, it must be repeated.
-func (h *Host) revertToBackup(backup uint64) (err error) {
+// A salvage names the only partitions that it wants. The rest of the filesystem does not go back then, so the block servers must not.
+func (h *Host) revertToBackup(backup uint64, only []paddock.Partition) (err error) {
 	b, err := readManifest(disk.Backup{Config: h.Disk, ID: backup})
 	if err != nil {
 		return err
@@ -131,7 +135,10 @@ func (h *Host) revertToBackup(backup uint64) (err error) {
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
 	for _, p := range b.heldBy(h.Name) {
-		if err := b.load(d, p, b.replicaOn(h.Name), h.MigrateRow); err != nil {
+		if only != nil && !slices.Contains(only, p) {
+			continue
+		}
+		if err := b.load(d, p, b.replicaOn(h.Name), h.MigrateRow, only == nil); err != nil {
 			return err
 		}
 		b.own = b.own.Append(string(raftlog.SlotKey(p)), disk.Encode(disk.Numbers{b.replicaOn(h.Name)}))
@@ -156,7 +163,7 @@ func (b *sealedBackup) loadOwn(d *disk.Disk, wanted func(key []byte) bool) error
 }
 
 // load installs a saved partition, as if it were a snapshot from a leader. Its file never changes, so its rows are migrated here.
-func (b *sealedBackup) load(d *disk.Disk, p paddock.Partition, replica uint64, migrate disk.Rewrite) error {
+func (b *sealedBackup) load(d *disk.Disk, p paddock.Partition, replica uint64, migrate disk.Rewrite, isRestore bool) error {
 	m, dir := b.Manifest, b.dir
 	start, end := raftlog.StateSpan(p)
 	a := arrival{staging: d.Stage(stagingName(p, m.Backup), start, end)}
@@ -185,7 +192,7 @@ func (b *sealedBackup) load(d *disk.Disk, p paddock.Partition, replica uint64, m
 	// A founder's state has no progress until its first batch, which the marker may have been in.
 	batch := d.State.NewBatch()
 	batch.Set(raftlog.ProgressKey(p), disk.Encode(&c.Progress), nil)
-	if p == paddock.Control {
+	if p == paddock.Control && isRestore {
 		batch.Set(RestoredKey, binary.BigEndian.AppendUint64(nil, m.Backup), nil)
 	}
 	return errors.Join(d.State.Commit(batch, pebble.NoSync), d.State.Flush())

@@ -45,8 +45,8 @@ const (
 // ErrOnlyABackup ends a salvage that has no store to go by. A restore can use what is left.
 const ErrOnlyABackup = syscall.ENODATA
 
-func (s survivor) holdsAnyCopy() bool {
-	return slices.ContainsFunc(s.Last, func(last raftlog.Position) bool { return last.Index > 1 })
+func (e *endings) holdsAnyCopy() bool {
+	return slices.ContainsFunc(e.Last, func(last raftlog.Position) bool { return last.Index > 1 })
 }
 
 // Salvage makes this server's copy the only one of every partition that has lost
@@ -58,16 +58,9 @@ func (h *Host) Salvage(ctx context.Context) (salvaged []paddock.Partition, _ err
 		return nil, fmt.Errorf("%s is salvaging already; try again when it has finished", h.Name)
 	}
 	defer h.salvaging.Store(false)
-	n := h.node.Load()
-	if err := n.endStandBy(ctx); err != nil {
-		return nil, err
-	}
-	survivors, err := n.surveyAlone(ctx)
+	n, survivors, err := h.prepareSalvage(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if n.parked != nil && !slices.ContainsFunc(survivors, survivor.holdsAnyCopy) {
-		return nil, fmt.Errorf("%s has only its part of a backup: %w", h.Name, ErrOnlyABackup)
 	}
 	var left []string
 	generation := nextGeneration(survivors)
@@ -91,6 +84,73 @@ func (h *Host) Salvage(ctx context.Context) (salvaged []paddock.Partition, _ err
 		return nil, errors.New(h.Name + " holds no partition that has lost its majority")
 	}
 	return salvaged, nil
+}
+
+// prepareSalvage returns the node that has this server's copies, and the running servers, this one first.
+func (h *Host) prepareSalvage(ctx context.Context) (*node, []survivor, error) {
+	n := h.node.Load()
+	own, err := n.endings(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	// A disk without a mark has no copy that counts, since the loading of a backup stores that last.
+	if own.Backup != nil && (own.Mark == 0 || !own.holdsAnyCopy()) {
+		return h.loadLostPartitions(ctx, n, own.Backup)
+	}
+	if err := n.endStandBy(ctx); err != nil {
+		return nil, nil, err
+	}
+	survivors, err := n.surveyAlone(ctx)
+	return n, survivors, err
+}
+
+// loadLostPartitions is prepareSalvage for a server that has only its part of a backup. It takes from that the partitions that
+// no running server holds. The new node has yet to hear from the others, so it would take any other partition for lost too.
+func (h *Host) loadLostPartitions(ctx context.Context, n *node, backup *Manifest) (*node, []survivor, error) {
+	survivors, err := n.surveyAlone(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	others := survivors[1:]
+	if !slices.ContainsFunc(others, survivor.holdsAnyCopy) {
+		return nil, nil, fmt.Errorf("%s has only its part of a backup: %w", h.Name, ErrOnlyABackup)
+	}
+	lost := slices.DeleteFunc(backup.heldBy(h.Name), func(p paddock.Partition) bool {
+		return slices.ContainsFunc(others, func(s survivor) bool { return s.Last[p].Index > 1 })
+	})
+	if len(lost) == 0 {
+		return nil, nil, fmt.Errorf("%s has only its part of a backup, and other servers have copies of all those partitions; salvage there", h.Name)
+	}
+	if err := h.checkPart(backup.Backup); err != nil {
+		return nil, nil, err
+	}
+	if err := h.obey(ctx, &order{load: &loadRequest{backup.Backup, lost}}); err != nil {
+		return nil, nil, err
+	}
+	n = h.node.Load()
+	if err := n.awaitReplicas(ctx, lost); err != nil {
+		return nil, nil, err
+	}
+	if err := n.endStandBy(ctx); err != nil {
+		return nil, nil, err
+	}
+	survivors[0].endings, err = n.endings(ctx)
+	return n, survivors, err
+}
+
+// awaitReplicas returns once the node has opened its replicas of the partitions.
+func (n *node) awaitReplicas(ctx context.Context, partitions []paddock.Partition) error {
+	for {
+		areOpen, err := ask(ctx, n, func() bool {
+			return !slices.ContainsFunc(partitions, func(p paddock.Partition) bool { return n.slots[p].group == nil })
+		})
+		if areOpen || err != nil {
+			return err
+		}
+		if !wait.For(ctx, tickInterval) {
+			return paddock.Interrupted(ctx)
+		}
+	}
 }
 
 // salvageIfLost reports whether p is here without a majority, and whether it was salvaged.

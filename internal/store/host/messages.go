@@ -155,6 +155,8 @@ type endings struct {
 	Renumbered []roster.Server
 	// OnSets says that Heard has the marks of servers in other sets, which Seen lacks.
 	OnSets bool
+	// Uneven says that the disk has taken part in an unfinished restore from disks of different moments.
+	Uneven bool
 }
 
 // A HighWater says how far a server has got. It is zero for one that has never run. See disk_highwater.go.
@@ -174,6 +176,8 @@ type restoreRequest struct {
 	Roster      *roster.Roster
 	// Backup, unless it is zero, takes the place of the databases.
 	Backup uint64
+	// Uneven says that the disks are of different moments.
+	Uneven bool
 }
 
 type takeOverRequest struct {

@@ -94,7 +94,10 @@ func (n *node) endings(ctx context.Context) (*endings, error) {
 		return nil, err
 	}
 	defer n.disk.Release()
-	found, err := n.loadPast()
+	restoring, err := disk.LoadNumber(n.disk.Log, restoringKey)
+	all.Uneven = restoring == restoringUneven
+	found, unloaded := n.loadPast()
+	err = cmp.Or(err, unloaded)
 	if all.Mark, all.Incarnation, all.Lineage = found.mark, found.incarnation, found.lineage; n.mark.Load() == 0 {
 		all.Lineage = found.lineage.EndedAt(found.mark)
 	}
