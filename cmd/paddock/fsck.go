@@ -3,7 +3,9 @@ package main
 import (
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -91,15 +93,18 @@ func showProgress() func(check.Progress) {
 
 func describeReport(w io.Writer, report *check.Report, began time.Time, advice string) {
 	fmt.Fprintf(w, "Checked %s %s in %v.\n", humanize.Comma(report.Files), english.PluralWord(int(report.Files), "file", ""), time.Since(began).Round(10*time.Millisecond))
-	for kind := range check.KnownLoss {
-		if n := report.Kinds[kind]; n > 0 {
-			fmt.Fprintf(w, "%10s  %s\n", humanize.Comma(n), kind)
-		}
+	for _, kind := range slices.Sorted(maps.Keys(report.Kinds)) {
+		fmt.Fprintf(w, "%10s  %s\n", humanize.Comma(report.Kinds[kind]), kind)
 	}
 	if report.ReclaimedBytes > 0 {
 		fmt.Fprintf(w, "Freed %s.\n", humanize.IBytes(report.ReclaimedBytes))
 	}
-	listPaths(w, "These files have lost data, and must be made again:", report.DamagedPaths)
+	if report.AwaitsRepair {
+		listPaths(w, "These files seem to have lost data, but it may only have moved, since the metadata has gone back in time. Delete none:", report.DamagedPaths)
+		advice = `Stop every mount, and run "paddock fsck --repair".`
+	} else {
+		listPaths(w, "These files have lost data, and must be made again:", report.DamagedPaths)
+	}
 	listPaths(w, "These files are still without data that was lost earlier:", report.LostPaths)
 	listPaths(w, "These files cannot be read, since no sound copy is within reach:", report.UnreadablePaths)
 	for _, server := range report.Unexamined {

@@ -15,6 +15,7 @@ import (
 	"github.com/paddockfs/paddock/internal/net/credential"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/speed"
+	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -41,6 +42,8 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			defer cancel()
 			surveyed, foundLoss := make(chan *status, 1), make(chan bool, 1)
 			go func() { foundLoss <- console.foundLoss(command.Context()) }()
+			awaitsRepair := make(chan bool, 1)
+			go func() { awaitsRepair <- console.awaitsRepair(command.Context()) }()
 			openBackup := make(chan *backupStatus, 1)
 			go func() {
 				open, _ := console.openBackup(command.Context(), leaderTimeout) // the survey reports a silent leader
@@ -64,7 +67,11 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			go func() { speeds <- console.askSpeeds(inTime, status.Servers) }()
 			console.askVersions(inTime, status)
 			status.noteSlowServers(<-speeds)
-			status.Margin = status.marginWith(<-margin)
+			blockMargin := <-margin
+			if <-awaitsRepair {
+				status.AwaitsRepair, blockMargin = true, &arena.Margin{}
+			}
+			status.Margin = status.marginWith(blockMargin)
 			status.FoundLoss, status.Backup = <-foundLoss, <-openBackup
 			status.Trash = <-trash
 			status.adviseOnTrash()
@@ -91,6 +98,14 @@ func (c *console) foundLoss(ctx context.Context) bool {
 	return err == nil && state.FoundLoss
 }
 
+// awaitsRepair speaks for every partition, and the survey only for partition 0. The survey reports one that does not answer.
+func (c *console) awaitsRepair(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	state, err := route.Call(ctx, c.router, paddock.Control, check.GetState, &wire.Empty{})
+	return err == nil && state.AwaitsRepair
+}
+
 func (s *status) describe(w io.Writer, allMounts bool) {
 	// A farm takes nodes back all day, so a held mount must not hold up whoever waits for the servers. Nor must an old loss.
 	held := s.held()
@@ -107,7 +122,7 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 	if s.AwaitsRepair {
 		fmt.Fprintln(w, `! The metadata has gone back in time, so files may seem lost that have only moved. Delete none: stop every mount, and run "paddock fsck --repair".`)
 	} else if s.FoundLoss {
-		fmt.Fprintln(w, `! A scrub has found files that have lost data. "paddock scrub --once" lists them; replace or delete them, and run it again.`)
+		fmt.Fprintln(w, `! A scrub has found files that have lost data. "paddock scrub --once" lists them; replace or delete them, or their snapshots, and run it again.`)
 	}
 	for _, problem := range s.Problems {
 		fmt.Fprintln(w, "!", problem)

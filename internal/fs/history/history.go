@@ -61,11 +61,11 @@ func Take(tx kv.Tx, partitions int, floor Number, record *schema.Snapshot) Numbe
 
 // Delete takes a snapshot off the list, and asks each partition to Prune it. Floor is as for Take.
 func Delete(tx kv.Tx, partitions int, floor, n Number) {
-	tx.Delete(schema.SnapshotKey(paddock.Control, n))
-	head := &schema.SnapshotHead{Last: max(Head(tx, paddock.Control).Last, floor), Newest: NewestBefore(tx, paddock.Control, schema.MaxSnapshotNumber)}
+	last := max(Head(tx, paddock.Control).Last, floor)
 	for p := range paddock.Partition(partitions) {
-		schema.Put(tx, schema.SnapshotHeadKey(p), head)
 		tx.Delete(schema.SnapshotKey(p, n))
+		// After a salvage the partitions' lists may differ, and each must keep the pieces of its own history.
+		schema.Put(tx, schema.SnapshotHeadKey(p), &schema.SnapshotHead{Last: last, Newest: NewestBefore(tx, p, schema.MaxSnapshotNumber)})
 		tx.Put(schema.PruneKey(p, n), kv.CounterValue(1))
 	}
 }

@@ -88,17 +88,23 @@ func TakeTrashPolicy(tx kv.Tx, dir paddock.Inode, parent *schema.Inode, id paddo
 	return (&Call{Tx: tx, Now: now}).inheritTrash(node{dir, parent}, node{id, child})
 }
 
+// LacksTrashPolicy reports whether an inode that has a name in dir has yet to take that directory's policy, which is keep.
+func LacksTrashPolicy(dir paddock.Inode, keep time.Duration, id paddock.Inode, record *schema.Inode) bool {
+	n, own := node{id, record}, record.TrashState()
+	if !MayInheritTrash(dir, &schema.Entry{Inode: id, Type: n.kind()}) || own.IsOwn || own.Keep == keep {
+		return false
+	}
+	return n.IsDir() || own.Keep == 0 // another of a file's names may need the one that it has
+}
+
 func (c *Call) inheritTrash(dir, n node) (changed bool) {
-	keep, own := dir.TrashState().Keep, n.TrashState()
-	switch {
-	case !MayInheritTrash(dir.id, &schema.Entry{Inode: n.id, Type: n.kind()}), own.IsOwn, own.Keep == keep:
+	switch keep := dir.TrashState().Keep; {
+	case !LacksTrashPolicy(dir.id, keep, n.id, n.Inode):
 		return false
 	case n.IsDir():
 		c.setKeep(n, keep)
-	case own.Keep == 0:
-		n.trashState().Keep = keep
 	default:
-		return false // another of the file's names may need it
+		n.trashState().Keep = keep
 	}
 	return true
 }

@@ -72,10 +72,12 @@ func (p *pass) confirmEmpty(m member) error {
 // keepForRepair fails if a server that is on its way out must first be searched by fsck.
 func (p *pass) keepForRepair(m member) error {
 	switch {
+	case m.draining() && p.unsure != nil:
+		return fmt.Errorf("%s is kept until every partition has said that it needs no repair: %w", m.name, p.unsure)
 	case !p.salvaged || !m.draining():
 		return nil
 	case m.up:
-		return fmt.Errorf(`%s may hold arenas that the salvage forgot, and is kept until "paddock fsck --repair" has run`, m.name)
+		return fmt.Errorf(`%s may hold data that the salvage forgot, and is kept until "paddock fsck --repair" has run`, m.name)
 	}
 	return fmt.Errorf(`%s is down, and copies may have moved to it in the time that the salvage lost; start it, or use "paddock block remove --force"`, m.name)
 }

@@ -1,6 +1,7 @@
 package arena
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -39,8 +40,10 @@ type plan struct {
 	doubted, unproved map[string]bool
 	// lagging counts each server's copies that are Behind or Suspect. Once the work has begun, the term's lock guards it.
 	lagging map[string]int
-	// salvaged says that, as the plan began, fsck had yet to record the arenas that a salvage forgot. So placed may lack some.
+	// salvaged says that, as the plan began, fsck had yet to look for what a salvage forgot. So placed may lack some arenas.
+	// unsure says why that is not known.
 	salvaged bool
+	unsure   error
 	// missing says that some arena is not known to be whole on any disk that is up. It is sure only while a disk waits to be accepted.
 	missing bool
 	// damaged names an arena whose record does not decode, if there is one.
@@ -62,6 +65,12 @@ func (p *pass) makePlan() error {
 	})
 	if err != nil {
 		return err
+	}
+	// Only the last step of a drain depends on the other partitions, so no other pass waits for them.
+	if !p.salvaged && slices.ContainsFunc(p.began, func(m member) bool { return m.draining() && !p.placed[m.name] }) {
+		asking, cancel := context.WithTimeout(p.ctx, answerTimeout)
+		p.salvaged, p.unsure = AnyWentBack(asking, p.Store)
+		cancel()
 	}
 	servers := rollOf(p.began)
 	if err := p.planUnhealed(servers); err != nil {

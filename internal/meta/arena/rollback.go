@@ -3,8 +3,12 @@ package arena
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
@@ -24,6 +28,35 @@ const (
 func WentBack(tx kv.Tx, p paddock.Partition) bool {
 	return schema.Salvaged.Read(tx, p) != 0 || schema.Salvaged.Read(tx, paddock.Control) == everyPartition
 }
+
+// AnyWentBack reports whether some partition has gone back in time, and has not been repaired since.
+// One that says so is enough. Otherwise it needs them all.
+func AnyWentBack(ctx context.Context, db kv.DB) (bool, error) {
+	ctx, found := context.WithCancelCause(ctx)
+	defer found(nil)
+	var views errgroup.Group
+	for p := range paddock.Partition(db.Partitions()) {
+		views.Go(func() error {
+			wentBack := false
+			err := db.View(ctx, p, func(tx kv.Tx) error {
+				wentBack = schema.Salvaged.Read(tx, p) != 0
+				return nil
+			})
+			if err != nil {
+				return fmt.Errorf("partition %d: %w", p, err)
+			} else if wentBack {
+				found(errWentBack)
+			}
+			return nil
+		})
+	}
+	if err := views.Wait(); context.Cause(ctx) != errWentBack {
+		return false, err
+	}
+	return true, nil
+}
+
+var errWentBack = errors.New("a partition has gone back in time")
 
 // NoteRollback makes the filesystem count as salvaged if the block server has seen a history that the
 // metadata servers have lost. It may then hold the only copies of pieces that compaction moved in that history,

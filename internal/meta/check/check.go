@@ -34,6 +34,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -70,6 +71,10 @@ func Start(config Config) {
 	mendMethod.Handle(config.Server, e.mend)
 	releaseMethod.Handle(config.Server, e.release)
 	doubtsMethod.Handle(config.Server, e.doubts)
+	GetState.Handle(config.Server, func(ctx context.Context, _ *wire.Empty) (*State, error) {
+		wentBack, err := arena.AnyWentBack(ctx, config.Store)
+		return &State{AwaitsRepair: wentBack}, err
+	})
 	s := newScrubber(config)
 	Scrub.Handle(config.Server, s.control)
 	config.Store.WhileLeading(func(term context.Context, p paddock.Partition) {
@@ -144,6 +149,8 @@ func (e *examiner) examine(ctx context.Context, s *slice) (*sliceReply, error) {
 		err = x.data(ctx)
 	case sizesPart:
 		err = x.sizes(ctx)
+	case settingsPart:
+		err = x.settings(ctx)
 	case accountsPart:
 		err = x.accounts(ctx)
 	default:

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -21,13 +22,17 @@ import (
 type sighting struct {
 	holding
 	arena.Layout
-	path string
+	// path is a file that a reader can reach the piece by, and snapshotPaths are as in Finding.
+	path          string
+	snapshotPaths []string
 	// salvaged says that the file's partition has gone back in time, and has not been repaired since.
 	salvaged bool
+	// mayHaveMoved says that of the file's partition or of the control partition, which has the arena's record.
+	mayHaveMoved bool
 	// hidden says that no reader can reach the piece, so its bytes are no loss.
 	hidden bool
-	// deleted says that only the trash has its file.
-	deleted bool
+	// deletedFrom is empty unless only the trash or snapshots have the piece. It then has the files that once did.
+	deletedFrom []paddock.Inode
 	// offline says that fsck is running.
 	offline bool
 	// inUse is as in Finding.
@@ -39,16 +44,39 @@ func (e *examiner) sight(ctx context.Context, k kv.Key) (s *sighting, err error)
 		s = nil
 		q := e.inquire(tx)
 		if h, ok := q.holdingUnder(k); ok {
-			record := q.inode(h.owner.Inode)
-			s = &sighting{h, arena.ReadLayout(tx, h.piece.Arena), q.path(h.owner.Inode), arena.WentBack(tx, k.Partition()), q.isHidden(k, &h.owner),
-				record != nil && len(record.Links) == 0 && record.InTrash(), schema.Checker.Read(tx, paddock.Control) != 0, nil}
-			if s.salvaged && h.owner.IsWorthSplitting() {
-				s.inUse = reclaim.PartsOf(q.extentsOf(k, &h.owner))
-			}
+			s = q.sighting(k, h)
 		}
 		return nil
 	})
 	return s, err
+}
+
+func (q *inquiry) sighting(k kv.Key, h holding) *sighting {
+	s := &sighting{holding: h, Layout: arena.ReadLayout(q.tx, h.piece.Arena), path: q.path(h.owner.Inode),
+		salvaged: arena.WentBack(q.tx, k.Partition()), offline: schema.Checker.Read(q.tx, paddock.Control) != 0}
+	files := []paddock.Inode{h.owner.Inode}
+	for _, v := range q.versionsWith(k) {
+		if files = append(files, v.inode); v.path != "" {
+			s.snapshotPaths = append(s.snapshotPaths, v.path)
+		}
+	}
+	s.mayHaveMoved = s.salvaged || arena.WentBack(q.tx, paddock.Control)
+	if s.salvaged && h.owner.IsWorthSplitting() {
+		s.inUse = reclaim.PartsOf(q.extentsOf(k, &h.owner))
+	}
+	if q.isHidden(k, &h.owner) {
+		shown := cmp.Or(append([]string{q.pathBeforeCut(k, &h.owner)}, s.snapshotPaths...)...)
+		s.path, s.hidden = cmp.Or(shown, s.path), shown == ""
+	}
+	if record := q.inode(h.owner.Inode); record != nil && len(record.Links) == 0 && record.InTrash() {
+		s.deletedFrom = files
+		if entry := schema.Decoded[schema.TrashEntry](q.tx.Get(record.LastTrashLink().Key())); entry != nil && entry.Source != 0 {
+			s.deletedFrom = append(files, entry.Source)
+		}
+	} else if isInSnapshot(s.path) {
+		s.deletedFrom = files
+	}
+	return s
 }
 
 // isHidden reports whether a truncation or a punch has taken all of the piece from its file, and has only to drop the extents.
@@ -63,7 +91,7 @@ func (q *inquiry) isHidden(k kv.Key, owner *schema.Owner) bool {
 func (s *sighting) finding(kind Kind, format string, args ...any) Finding {
 	return Finding{
 		Kind: kind, Subject: Subject{pieceRule, string(ownerKey(s.owner.Inode, s.piece))},
-		Inode: s.owner.Inode, Path: s.path, Piece: *s.piece, Bytes: uint64(s.owner.Live),
+		Inode: s.owner.Inode, Path: s.path, SnapshotPaths: s.snapshotPaths, Piece: *s.piece, Bytes: uint64(s.owner.Live),
 		Detail: fmt.Sprintf("%d bytes at %d, in arena %d at %d, ", s.piece.Length, s.owner.Start, s.piece.Arena, s.piece.Offset) + fmt.Sprintf(format, args...),
 	}
 }
@@ -91,7 +119,7 @@ func (x *examination) judgeCopies(ctx context.Context, k kv.Key) error {
 		x.report(s.finding(KnownLoss, "are on no block server"))
 	case lost:
 		f := s.finding(LostData, "are sound on no block server")
-		f.Loss, f.Origins, f.InUse = true, s.owner.Origins, s.inUse
+		f.Loss, f.Origins, f.InUse, f.MayHaveMoved = true, s.owner.Origins, s.inUse, s.mayHaveMoved
 		x.report(f)
 	case (len(v.sound) > 0 || inParts) && len(v.unsound) > 0 && s.Arenas[id] != nil:
 		slices.Sort(v.unsound)

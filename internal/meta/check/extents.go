@@ -180,9 +180,14 @@ func (q *inquiry) repoint(h holding) {
 	}
 	for _, e := range q.extentsOf(ownerKey(id, h.piece), &h.owner) {
 		e.Piece = piece
-		q.putExtent(id, &e)
+		if end := e.Skip + e.Length; end > piece.Length {
+			h.owner.Live -= q.dropNotes(id, &e, end-piece.Length)
+		}
+		if e.Length > 0 {
+			q.putExtent(id, &e)
+		}
 	}
-	if !q.salvage.IsUnchecked { // or else it may have zeros where only history had bytes
+	if !q.salvage.IsUnchecked { // or else it may have zeros where only history had bytes, and historyRow reports those
 		history.Repoint(q.tx, id.Partition(), h.piece, &piece)
 	}
 	h.owner.Origins = h.owner.Origins.Before(&piece)
@@ -191,6 +196,21 @@ func (q *inquiry) repoint(h holding) {
 		q.tx.Add(schema.OwnedBytes.Key(id.Partition()), note)
 	}
 	schema.Put(q.tx, ownerKey(id, &piece), &h.owner)
+}
+
+// dropNotes shortens an extent by the notes of moves that its new piece lacks, and returns by how much. The caller must store it.
+// Only a file that was made for a whole piece, as a snapshot's holder is, maps such notes.
+func (q *inquiry) dropNotes(id paddock.Inode, e *schema.Extent, notes uint32) uint32 {
+	notes = min(notes, e.Length)
+	q.tx.Delete(schema.ExtentKey(id, e.End()))
+	if record := q.inode(id); record != nil {
+		if record.Allocated -= uint64(notes); record.Size == e.End() {
+			record.Size -= uint64(notes)
+		}
+		q.save(id, record)
+	}
+	e.Length -= notes
+	return notes
 }
 
 // owner is the rule that some extent bears out each row of the reverse map.

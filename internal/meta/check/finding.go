@@ -42,6 +42,7 @@ var kinds = [...]struct {
 	LostHistory:           {"lost history", false},
 	UnusedHolder:          {"unused snapshot data", false},
 	KnownLoss:             {"known loss", false},
+	StaleSetting:          {"stale setting", false},
 }
 
 func (k Kind) String() string {

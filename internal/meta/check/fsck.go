@@ -48,8 +48,10 @@ type checker struct {
 	// sizesAreEven says that the last reading of the tree saw nothing wrong with the directories' totals.
 	sizesAreEven bool
 
-	mu     sync.Mutex // guards report while repairs run side by side
+	mu     sync.Mutex // guards these while repairs run side by side
 	report *Report
+	// hasMendedPieces says that a repair has dealt with lost or unsound pieces, which can give files other ones.
+	hasMendedPieces bool
 }
 
 // Fsck checks the whole filesystem, under an epoch that keeps mounts out until it
@@ -92,11 +94,11 @@ func (c *checker) run(ctx context.Context) error {
 		return err
 	}
 	c.settleSizes(ctx)
-	steps := []func(context.Context, *round) error{c.checkTree, c.checkArenas}
+	steps := []func(context.Context, *round) error{c.checkTree, c.checkSettings, c.checkArenas}
 	if c.VerifyData {
 		steps = append(steps, c.checkData)
 	}
-	for _, step := range append(steps, c.checkSizes, c.checkAccounts) {
+	for _, step := range append(steps, c.checkTreeAgain, c.checkSizes, c.checkAccounts) {
 		if err := c.converge(ctx, step); err != nil {
 			return err
 		}
@@ -126,6 +128,7 @@ func (c *checker) converge(ctx context.Context, step func(context.Context, *roun
 			c.report.Remaining += int64(len(r.problems))
 			for _, f := range r.losses {
 				c.report.noteDamage(&f)
+				c.report.AwaitsRepair = c.report.AwaitsRepair || f.MayHaveMoved
 			}
 			return nil
 		}
@@ -179,7 +182,7 @@ func (c *checker) gather(r *round, reply *sliceReply) {
 		}
 		r.problems[c.report.identity(f)] = true
 		if f.Loss {
-			r.losses = append(r.losses, Finding{Inode: f.Inode, Path: f.Path})
+			r.losses = append(r.losses, Finding{Inode: f.Inode, Path: f.Path, SnapshotPaths: f.SnapshotPaths, MayHaveMoved: f.MayHaveMoved})
 		}
 		if len(r.first) > 0 && f.Kind < r.first[0].Kind {
 			r.first = nil
@@ -208,6 +211,14 @@ func (c *checker) checkTree(ctx context.Context, r *round) error {
 		return err
 	}
 	return c.examine(ctx, "references in doubt", model, []part{ownersPart, nodesPart}, func(reply *sliceReply) { c.gather(r, reply) })
+}
+
+// checkTreeAgain finds what the repairs of pieces have left, such as history that could not be given a file's new piece.
+func (c *checker) checkTreeAgain(ctx context.Context, r *round) error {
+	if !c.hasMendedPieces {
+		return nil
+	}
+	return c.checkTree(ctx, r)
 }
 
 func (c *checker) checkArenas(ctx context.Context, r *round) error {
@@ -258,6 +269,7 @@ func (c *checker) repair(ctx context.Context, findings []Finding) (mended bool, 
 			c.report.noteDamage(&f)
 		}
 		mended = mended || reply.Mended
+		c.hasMendedPieces = c.hasMendedPieces || reply.Mended && f.Subject.Rule == pieceRule
 		return nil
 	})
 	return mended, err

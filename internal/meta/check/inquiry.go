@@ -58,6 +58,10 @@ func (q *inquiry) apply(subject Subject) {
 		q.charge(inodeOf(k), q.inode(inodeOf(k)))
 	case totalRule:
 		q.total(inodeOf(k))
+	case inheritanceRule:
+		q.inheritance(inodeOf(k))
+	case quotaRule:
+		q.quota(inodeOf(k))
 	case fenceRule:
 		q.fence(k)
 	case transactionRule:

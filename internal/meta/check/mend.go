@@ -20,6 +20,8 @@ func (e *examiner) mend(ctx context.Context, request *mendRequest) (*mendReply, 
 	switch {
 	case int(f.Kind) >= len(kinds) || len(k) < 3 || int(k.Partition()) >= e.store.Partitions():
 		return nil, fmt.Errorf("malformed finding: %w", syscall.EINVAL)
+	case f.Kind == KnownLoss:
+		return &mendReply{}, nil
 	case request.Checker == 0 && !kinds[f.Kind].safe:
 		return nil, fmt.Errorf("only fsck repairs a %s: %w", f.Kind, paddock.ErrDenied)
 	case f.Kind == LeakedSpace && request.Salvage.Piece.Length > 0:

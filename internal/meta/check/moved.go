@@ -27,7 +27,7 @@ func (c *checker) searchForMoves(ctx context.Context, findings []Finding) error 
 	for _, f := range findings {
 		c.moves.WantParts(f.Piece.Arena, f.InUse)
 	}
-	if !slices.ContainsFunc(c.plans, func(plan planReply) bool { return plan.Salvaged }) {
+	if !c.isSalvaged() {
 		return nil
 	}
 	asking, cancel := context.WithTimeout(ctx, serverPatience)

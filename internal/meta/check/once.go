@@ -67,8 +67,8 @@ func ScrubOnce(ctx context.Context, router *route.Router, options Options) (*Rep
 
 // noteOutcome leaves word for "paddock status" of whether files have lost data. The report stands even if that fails.
 func noteOutcome(ctx context.Context, router *route.Router, report *Report, lossesBefore uint64, log *slog.Logger) {
-	found := len(report.damaged)+len(report.lost) > 0
-	if !found && len(report.Unexamined) > 0 {
+	found := report.hasSureLoss
+	if !found && (len(report.Unexamined) > 0 || report.AwaitsRepair) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, serverPatience)
@@ -84,6 +84,7 @@ func (r *Report) addOnline(findings []Finding, found func(*Finding)) (news []Fin
 	for _, f := range findings {
 		if f.Loss || f.Kind == KnownLoss {
 			r.noteDamage(&f)
+			r.AwaitsRepair, r.hasSureLoss = r.AwaitsRepair || f.MayHaveMoved, r.hasSureLoss || !f.MayHaveMoved
 		}
 		if f.Kind != KnownLoss && r.add(&f) {
 			if news = append(news, f); found != nil {
@@ -112,7 +113,10 @@ func (p *pass) mendOnline(ctx context.Context, reply *sliceReply, totals *schema
 		defer mu.Unlock()
 		totals.ReclaimedBytes += mended.FreedBytes
 		switch {
-		case f.Kind == LostData || f.Kind == KnownLoss:
+		case f.MayHaveMoved: // only the repair can say whether it is lost
+			totals.Partial = true
+			totals.Unmended++
+		case f.Kind == LostData || f.Kind == LostHistory || f.Kind == KnownLoss:
 			totals.LostPieces++
 			totals.Unmended++
 		case !gone:

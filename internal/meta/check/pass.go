@@ -60,6 +60,11 @@ func (p *pass) plan(ctx context.Context) error {
 	return err
 }
 
+// isSalvaged reports whether any partition awaited a repair when the plans were made.
+func (p *pass) isSalvaged() bool {
+	return slices.ContainsFunc(p.plans, func(plan planReply) bool { return plan.Salvaged })
+}
+
 // strands cuts the parts into slices that between them cover every key, whatever the plans say.
 func (p *pass) strands(model slice, parts ...part) (strands []slice, rows int64) {
 	firstArena, arenas := span(p.plans[paddock.Control].FirstArena, p.plans[paddock.Control].LastArena)
@@ -69,7 +74,7 @@ func (p *pass) strands(model slice, parts ...part) (strands []slice, rows int64)
 			model.Partition = paddock.Partition(i)
 			count := plan.Inodes / rowsPerSlice
 			switch part {
-			case nodesPart, dataPart, sizesPart:
+			case nodesPart, dataPart, sizesPart, settingsPart:
 				first, serials := span(plan.FirstSerial, min(plan.LastSerial, int64(paddock.Inode(math.MaxUint64).Serial())))
 				strands, rows = cut(strands, model, uint64(paddock.MakeInode(model.Partition, first)), serials, count), rows+plan.Inodes
 			case ownersPart:

@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported
 //msgp:limit arrays:1048576
-//msgp:vartuple Subject Finding Salvage slice sliceReply share planRequest planReply mendRequest mendReply releaseRequest doubtsRequest doubtsReply ScrubRequest
+//msgp:vartuple Subject Finding Salvage slice sliceReply share planRequest planReply mendRequest mendReply releaseRequest doubtsRequest doubtsReply ScrubRequest State
 
 const operators = paddock.RoleServer | paddock.RoleAdmin
 
@@ -20,9 +20,17 @@ var (
 	mendMethod    = wire.Method[mendRequest, mendReply]{ID: 602, Name: "check.Mend", Roles: operators}
 	releaseMethod = wire.Method[releaseRequest, wire.Empty]{ID: 604, Name: "check.Release", Roles: operators}
 	doubtsMethod  = wire.Method[doubtsRequest, doubtsReply]{ID: 605, Name: "check.Doubts", Roles: operators}
+	// GetState goes to any metadata server, which asks every partition.
+	GetState = wire.Method[wire.Empty, State]{ID: 606, Name: "check.GetState", Roles: paddock.RoleAdmin}
 	// Scrub changes the scrubber's settings, if it is asked to, and says how the scrubber stands. It goes to the control partition.
 	Scrub = wire.Method[ScrubRequest, schema.Scrub]{ID: 603, Name: "check.Scrub", Roles: paddock.RoleAdmin}
 )
+
+// A State says whether the filesystem needs fsck.
+type State struct {
+	// AwaitsRepair says that some partition has gone back in time since the last repair.
+	AwaitsRepair bool
+}
 
 // A Kind names a way in which the filesystem can be wrong.
 //
@@ -62,8 +70,10 @@ const (
 	WrongAccount                      // a partition's counter, or a directory's usage, differs from what it counts
 	LostHistory                       // a snapshot has an extent whose piece has no Owner
 	UnusedHolder                      // a piece is kept for snapshots, and none has it
-	// KnownLoss is no problem. It is LostData that a repair has already reported.
+	// KnownLoss is no problem. It is a loss about which a repair can do no more.
 	KnownLoss
+	// StaleSetting is a copy of a trash policy, a scratch mark or a quota's state that differs from its source.
+	StaleSetting
 )
 
 type rule uint8
@@ -84,6 +94,8 @@ const (
 	// These are decided in one transaction, like the first.
 	chargeRule
 	totalRule
+	inheritanceRule
+	quotaRule
 )
 
 // A Subject is a rule, and the key to apply it to.
@@ -114,6 +126,10 @@ type Finding struct {
 	Rivals []paddock.Inode `json:"-"`
 	// InUse has the parts that the file uses of a lost Piece, if a salvage may have forgotten its split.
 	InUse []block.Range `json:"-"`
+	// SnapshotPaths are the earlier versions of the file that have the lost Piece too.
+	SnapshotPaths []string `json:"-"`
+	// MayHaveMoved says that the Piece seems lost after a salvage, and that no repair has searched for it.
+	MayHaveMoved bool `json:"-"`
 }
 
 // A Salvage is a readable piece with the bytes of a finding's Piece. It is zero if they could not be read.
@@ -137,6 +153,7 @@ const (
 	arenasPart               // by arena: all partitions' reverse maps, against the block servers
 	straysPart               // whole: the block servers' lists, against the arenas' records
 	sizesPart                // by inode: the charges, against the directories' totals
+	settingsPart             // by inode: the copies of settings, against their sources
 )
 
 // A slice is as much of a part as one call examines.

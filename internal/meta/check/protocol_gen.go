@@ -16,8 +16,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	o = msgp.AppendString(o, z.Detail)
 	o, err = z.Inode.MarshalMsg(o)
@@ -66,6 +66,11 @@ func (z *Finding) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SnapshotPaths)))
+	for za0005 := range z.SnapshotPaths {
+		o = msgp.AppendString(o, z.SnapshotPaths[za0005])
+	}
+	o = msgp.AppendBool(o, z.MayHaveMoved)
 	return
 }
 
@@ -284,6 +289,39 @@ func (z *Finding) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SnapshotPaths")
+			return
+		}
+		if zb0009 > za60609bdlimitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.SnapshotPaths) >= int(zb0009) {
+			z.SnapshotPaths = (z.SnapshotPaths)[:zb0009]
+		} else {
+			z.SnapshotPaths = make([]string, zb0009)
+		}
+		for za0005 := range z.SnapshotPaths {
+			z.SnapshotPaths[za0005], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SnapshotPaths", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MayHaveMoved, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayHaveMoved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -314,6 +352,11 @@ func (z *Finding) Msgsize() (s int) {
 	for za0004 := range z.InUse {
 		s += z.InUse[za0004].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.SnapshotPaths {
+		s += msgp.StringPrefixSize + len(z.SnapshotPaths[za0005])
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -544,6 +587,50 @@ func (z *ScrubRequest) Msgsize() (s int) {
 		s += msgp.BoolSize
 	}
 	s += msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z State) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendBool(o, z.AwaitsRepair)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.AwaitsRepair, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AwaitsRepair")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z State) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize
 	return
 }
 

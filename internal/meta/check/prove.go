@@ -163,9 +163,9 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, piece *sche
 	if s.salvaged && !proof.Away && !slices.ContainsFunc(flaws, func(f flaw) bool { return f.held }) {
 		excused = true // likewise, once its whole arena was dropped; fsck will name the file
 	}
-	// To delete a file as advised is to give it up, even while the trash has it.
+	// To delete a file as advised is to give it up, even while the trash or a snapshot has it.
 	// But any user can delete, and restore, so that gives up no server which may have the file.
-	isGivenUp := s.deleted && r.calledLost.Contains(s.owner.Inode) && proof.Awaited == ""
+	isGivenUp := slices.ContainsFunc(s.deletedFrom, r.calledLost.Contains) && proof.Awaited == ""
 	excused = excused || isGivenUp
 	for _, f := range flaws {
 		// The piece may have been given up over a read error, on the server that is now away.
@@ -178,7 +178,7 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, piece *sche
 			return err
 		}
 		if !useless {
-			return fmt.Errorf(`%q: the server at %s could not give what may be the only sound copy; if it never can, delete the file, or stop the server and use "paddock block remove --force"`, s.path, proof.Stray)
+			return fmt.Errorf(`%q: the server at %s could not give what may be the only sound copy; if it never can, delete the file and any snapshot of it, or stop the server and use "paddock block remove --force"`, s.path, proof.Stray)
 		}
 	}
 	if excused && isGivenUp && !s.owner.Lost {
@@ -190,11 +190,18 @@ func (r *Rescuer) judgeFlaws(ctx context.Context, proof arena.Proof, piece *sche
 	if s.owner.Origins != "" {
 		return fmt.Errorf(`%q: %w, since no server that is up has a sound one; bring back the disk that does, or run "paddock fsck --repair", which looks where it was before compaction`, s.path, arena.ErrUnmendable)
 	}
-	if s.deleted && proof.Awaited != "" {
-		return fmt.Errorf(`%q, in the trash: %w without %s; bring that back, or give it up with "paddock block remove --force"`, s.path, arena.ErrUnmendable, proof.Awaited)
+	if s.mayHaveMoved {
+		return fmt.Errorf(`%q: %w, since no server that is up has a sound one; bring back the disk that does, or run "paddock fsck --repair", which looks for what has moved since the salvaged copy`, s.path, arena.ErrUnmendable)
 	}
-	if s.deleted {
-		return fmt.Errorf(`%q, in the trash: %w, since no server that is up has a sound one; bring back the disk that does, or give it up with "paddock fsck --repair --verify-data"`, s.path, arena.ErrUnmendable)
+	if len(s.deletedFrom) > 0 {
+		name, remedy := fmt.Sprintf("%q, in the trash", s.path), ""
+		if isInSnapshot(s.path) {
+			name, remedy = fmt.Sprintf("%q", s.path), " delete every snapshot that has it,"
+		}
+		if proof.Awaited != "" {
+			return fmt.Errorf(`%s: %w without %s; bring that back, or give it up with "paddock block remove --force"`, name, arena.ErrUnmendable, proof.Awaited)
+		}
+		return fmt.Errorf(`%s: %w, since no server that is up has a sound one; bring back the disk that does,%s or give it up with "paddock fsck --repair --verify-data"`, name, arena.ErrUnmendable, remedy)
 	}
 	r.calledLost.Add(s.owner.Inode, struct{}{})
 	return fmt.Errorf(`%q: %w, since no server that is up has a sound one; bring back the disk that does, or see "paddock scrub --once" and delete what is lost`, s.path, arena.ErrUnmendable)

@@ -125,6 +125,8 @@ func (q *inquiry) record(k kv.Key, value []byte) {
 		q.trashEntry(k, schema.Decoded[schema.TrashEntry](value))
 	case table == schema.History:
 		q.historyRow(k, schema.Decoded[schema.OldValue](value))
+	case table == schema.Snapshots && k.Partition() == paddock.Control:
+		q.snapshot(schema.SnapshotIn(k))
 	case table == schema.OpenIntents:
 		q.intent(k)
 	case table == schema.Arenas:
@@ -165,7 +167,10 @@ func (q *inquiry) fence(k kv.Key) {
 	if standing := schema.Decoded[schema.Standing](q.tx.Get(k)); standing != nil && standing.Fenced {
 		return
 	}
-	if record := schema.Decoded[schema.Epoch](q.tx.Get(schema.EpochKey(epoch))); record != nil && record.State == schema.Fenced {
+	// An epoch that was given out and has no record was fenced long ago, or in a history that a salvage has lost.
+	stored := q.tx.Get(schema.EpochKey(epoch))
+	isForgotten := stored == nil && epoch != 0 && uint64(epoch) <= uint64(max(schema.LastEpoch.Read(q.tx, paddock.Control), 0))
+	if record := schema.Decoded[schema.Epoch](stored); isForgotten || record != nil && record.State == schema.Fenced {
 		q.find(UnfinishedFence, func() { schema.Put(q.tx, k, &schema.Standing{Fenced: true}) },
 			"epoch %d is fenced, but partition %d does not refuse it", epoch, k.Partition())
 	}

@@ -2,7 +2,9 @@ package check
 
 import (
 	"hash/maphash"
+	"iter"
 	"slices"
+	"strings"
 
 	"github.com/paddockfs/paddock"
 )
@@ -24,6 +26,8 @@ type Report struct {
 	LostPaths []string `json:"lost_paths"`
 	// UnreadablePaths are files with corrupt bytes of which only a server that is away can have a sound copy.
 	UnreadablePaths []string `json:"unreadable_paths,omitempty"`
+	// AwaitsRepair says that some of the damaged files may only have moved since a salvage.
+	AwaitsRepair bool `json:"awaits_repair,omitempty"`
 	// PendingBytes belong to no file, and are being written or are about to be freed. They are no problem.
 	PendingBytes uint64 `json:"pending_bytes"`
 
@@ -40,15 +44,37 @@ type Report struct {
 
 	seed          maphash.Seed
 	seen          map[uint64]bool
-	damaged, lost map[paddock.Inode]bool
+	damaged, lost map[file]bool
 	// places says where in DamagedPaths a file is.
-	places map[paddock.Inode]int
+	places map[file]int
+	// hasSureLoss says that a pass beside the mounts has found a loss that no repair will undo.
+	hasSureLoss bool
+}
+
+// A file is listed once. One in a snapshot goes by its path, since it shares its number with the live one, and each of its pieces may have a holder.
+type file struct {
+	inode paddock.Inode
+	path  string
+}
+
+// files yields each file that lacks the finding's bytes, with its path.
+func (f *Finding) files() iter.Seq2[file, string] {
+	return func(yield func(file, string) bool) {
+		for _, path := range append([]string{f.Path}, f.SnapshotPaths...) {
+			key := file{inode: f.Inode}
+			if isInSnapshot(path) {
+				key = file{path: path}
+			}
+			if !yield(key, path) {
+				return
+			}
+		}
+	}
 }
 
 func newReport() *Report {
 	return &Report{DamagedPaths: []string{}, LostPaths: []string{}, Findings: []Finding{}, Kinds: map[Kind]int64{},
-		seed: maphash.MakeSeed(), seen: map[uint64]bool{}, damaged: map[paddock.Inode]bool{}, lost: map[paddock.Inode]bool{},
-		places: map[paddock.Inode]int{}}
+		seed: maphash.MakeSeed(), seen: map[uint64]bool{}, damaged: map[file]bool{}, lost: map[file]bool{}, places: map[file]int{}}
 }
 
 // identity is the same when a later round, or another part, finds the same thing.
@@ -67,11 +93,7 @@ func (r *Report) add(f *Finding) bool {
 	}
 	r.seen[r.identity(f)] = true
 	if f.Kind == KnownLoss {
-		news := !r.damaged[f.Inode] && !r.lost[f.Inode]
-		if r.lost[f.Inode] = true; news && len(r.LostPaths) < maxListed {
-			r.LostPaths = append(r.LostPaths, f.Path)
-		}
-		return news
+		return r.noteKnownLoss(f)
 	}
 	r.Problems++
 	r.Kinds[f.Kind]++
@@ -89,14 +111,36 @@ func (r *Report) add(f *Finding) bool {
 	return true
 }
 
-func (r *Report) noteDamage(f *Finding) {
-	if r.damaged[f.Inode] {
-		return
+func (r *Report) noteKnownLoss(f *Finding) (news bool) {
+	if f.Loss { // no repair has reported it yet
+		r.noteDamage(f)
+		return true
 	}
-	r.damaged[f.Inode] = true
-	if r.DamagedFiles++; len(r.DamagedPaths) < maxListed {
-		r.places[f.Inode] = len(r.DamagedPaths)
-		r.DamagedPaths = append(r.DamagedPaths, f.Path)
+	for key, path := range f.files() {
+		if r.damaged[key] || r.lost[key] {
+			continue
+		}
+		if r.lost[key], news = true, true; len(r.LostPaths) < maxListed {
+			r.LostPaths = append(r.LostPaths, path)
+		}
+	}
+	return news
+}
+
+func (r *Report) noteDamage(f *Finding) {
+	for key, path := range f.files() {
+		// A file whose links gave out before the root may have been put in lost+found since.
+		if at, listed := r.places[key]; listed && !strings.HasPrefix(r.DamagedPaths[at], "/") {
+			r.DamagedPaths[at] = path
+		}
+		if r.damaged[key] {
+			continue
+		}
+		r.damaged[key] = true
+		if r.DamagedFiles++; len(r.DamagedPaths) < maxListed {
+			r.places[key] = len(r.DamagedPaths)
+			r.DamagedPaths = append(r.DamagedPaths, path)
+		}
 	}
 }
 
@@ -111,7 +155,7 @@ func (r *Report) noteUnreadable(findings []Finding) {
 
 func (r *Report) noteMended(f *Finding, reply *mendReply) {
 	// A file whose record was lost, or was another's, was listed before its name was known.
-	if at, listed := r.places[f.Inode]; listed && reply.Mended && f.Kind == MissingLink {
+	if at, listed := r.places[file{inode: f.Inode}]; listed && reply.Mended && f.Kind == MissingLink {
 		r.DamagedPaths[at] = f.Path
 	}
 	if r.ReclaimedBytes += reply.FreedBytes; reply.Mended && f.Kind == BadCopy {

@@ -35,6 +35,8 @@ type sieve struct {
 	holdings []holding
 	// cut are the files that have a Cut.
 	cut []paddock.Inode
+	// epochs have been put to the rule for fences.
+	epochs map[paddock.Epoch]bool
 }
 
 func (x *examination) sift(ctx context.Context) error {
@@ -42,7 +44,7 @@ func (x *examination) sift(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s := &sieve{examination: x, snapshot: snapshot, view: snapshot.Tx(x.Partition), tally: newTally(x.slice)}
+	s := &sieve{examination: x, snapshot: snapshot, view: snapshot.Tx(x.Partition), tally: newTally(x.slice), epochs: map[paddock.Epoch]bool{0: true}}
 	switch {
 	case x.Part == nodesPart && x.After != "":
 		err = s.laterEntries()
@@ -242,6 +244,7 @@ func (s *sieve) node(n *node) {
 	if typeOf(&n.record) == syscall.S_IFREG && len(n.record.Links) > 0 {
 		s.reply.Files++
 	}
+	s.tryEpoch(n.record.Writer)
 	if n.record.Cut != nil {
 		s.cut = append(s.cut, n.id)
 	}
@@ -306,10 +309,29 @@ func (s *sieve) ledger(ctx context.Context) error {
 	}
 	fenced, err := s.fencedEpochs(ctx)
 	for _, epoch := range fenced {
-		k := schema.StandingKey(s.Partition, epoch)
-		s.try(fenceRule, k, func(q *inquiry) { q.fence(k) })
+		s.tryEpoch(epoch)
+	}
+	// The control partition lists a fenced epoch only for a while, and a partition that is salvaged may be older than that.
+	for table, field := range epochFields {
+		rows := s.snapshot.Iterate(table.In(s.Partition))
+		for rows.Next() {
+			s.tryEpoch(schema.Number[paddock.Epoch](rows.Key(), field))
+		}
+		err = errors.Join(err, rows.Close())
 	}
 	return err
+}
+
+// epochFields has the tables whose rows last until their epoch is fenced, and says which number of the key is that epoch.
+var epochFields = map[schema.Table]int{schema.Readers: 1, schema.Runners: 1, schema.OpenIntents: 0, schema.Receipts: 0}
+
+// tryEpoch is for an epoch that the partition may have to refuse.
+func (s *sieve) tryEpoch(epoch paddock.Epoch) {
+	if !s.epochs[epoch] {
+		k := schema.StandingKey(s.Partition, epoch)
+		s.epochs[epoch] = true
+		s.try(fenceRule, k, func(q *inquiry) { q.fence(k) })
+	}
 }
 
 func (s *sieve) tryRows(in kv.Range, r rule, apply func(*inquiry, kv.Key, []byte)) error {

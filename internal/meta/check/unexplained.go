@@ -21,7 +21,7 @@ func mayHaveStrayed(f Finding) bool {
 
 // keepUnexplained does nothing after a salvage, which explains any amount of leaked bytes.
 func (c *checker) keepUnexplained(ctx context.Context) error {
-	if slices.ContainsFunc(c.plans, func(plan planReply) bool { return plan.Salvaged }) {
+	if c.isSalvaged() {
 		return nil
 	}
 	for more := true; more; {

@@ -62,6 +62,17 @@
 - [An open backup filled the disks, and raised no alert](bug-pinned-room-was-not-counted.md)
 - [The checks of a restore had gaps](bug-the-checks-of-a-restore-had-gaps.md)
 - [A running mount did not notice a restore](bug-a-refusal-passed-for-a-block-servers.md)
+- [A restore that was run again forgot that the disks were of different nights](bug-a-rerun-restore-forgot-that-its-disks-were-uneven.md)
+- [A restore took a whole set that had not been put back](bug-a-restore-took-a-set-that-was-not-put-back.md)
+- [A lost set could not be salvaged from its backup](bug-a-lost-set-could-not-be-salvaged-from-its-backup.md)
+- [After the salvage of a set, `status` said to delete files that had only moved](bug-only-partition-zero-asked-for-a-repair.md)
+- [After the salvage of a set, trash policies, quotas and scratch marks were half in force](bug-a-salvage-left-settings-half-in-force.md)
+- [A repair left the losses of snapshots unnamed](bug-a-repair-left-snapshots-losses-unnamed.md)
+- [A restore did not read bytes that only a snapshot used](bug-a-restore-did-not-read-what-only-a-snapshot-used.md)
+- [A repair of older block disks wrote bad records for a snapshot's files](bug-a-repair-gave-a-holder-a-shorter-piece.md)
+- [One lost file that a snapshot had stopped all backups](bug-a-snapshots-lost-file-stopped-all-backups.md)
+- [After the salvage of a set, dead mounts still counted as live](bug-a-salvaged-set-took-dead-mounts-for-live.md)
+- [To delete one snapshot freed the pieces of another that partition 0 had lost](bug-deleting-a-snapshot-freed-a-forgotten-ones-pieces.md)
 
 ## Attempts that failed
 

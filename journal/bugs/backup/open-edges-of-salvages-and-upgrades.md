@@ -19,5 +19,7 @@ A fix for [a lone survivor](../blocks/bug-a-lone-survivor-left-block-servers-shu
 
 **From reading the code, and not tried.**
 
+- `backup end` counts missing block servers and not their failure domains, so it may say that a backup lacks files when one rack is down. To count domains would be a guess, since arenas need not be spread when a backup begins.
+- After a salvage from a store that was copied during a backup, that backup counts as open. The runbook says to end it. The salvage does not, since an open backup's pins may be what a restore needs.
 - A mount could hang up on its own cluster, if the only address that the old and the new `cluster.json` share is a retired founder's.
   Its servers then say just what a trial of a backup at that address would. To believe those that the last map listed would admit a trial that also took over a server whose removal the mount has missed. So it was left: mounting again cures it.
