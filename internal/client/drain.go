@@ -113,6 +113,9 @@ func (d *draft) cutBefore(call *Call, doomed bool) bool {
 	}
 	if shared != nil && doomed {
 		shared.length -= ownBytes
+		if len(own) == 0 { // a draft that has no pieces left has lost nothing
+			own = []*piece{{start: shared.end(), appended: shared.appended, stored: shared.stored}}
+		}
 	} else if shared != nil {
 		d.life.writer.Settle(*shared.write)
 	}

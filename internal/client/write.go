@@ -57,9 +57,11 @@ type Call struct {
 	Returned func() bool
 	// CutShort, if not nil, reports whether a call that has returned may have lost its later parts.
 	CutShort func() bool
-	// Torn, if not nil, reports whether a call that has ended was killed before its last part. The file's writers then fail, as at an interrupted write.
+	// Torn, if not nil, reports whether a call that has ended was killed before its last part. It is then dropped, and the file's writers fail once the calls before it are published.
 	// It runs under the file's mutex, so it must wait for nothing that needs this mount.
 	Torn func() bool
+	// Begins, if not 0, is the offset at which it is seen to begin. The parts before that are of earlier calls with the same Thread and Serial.
+	Begins uint64
 	// Length, if not nil, returns the bytes of all its parts, or 0 if they cannot be seen. It is asked only while the first part is in hand.
 	Length func() uint64
 	// Stepwise marks a copy within the kernel, which lets other calls in between its steps.
@@ -71,6 +73,14 @@ type Call struct {
 type step struct{ serial, offset uint64 }
 
 func (d *draft) write(ctx context.Context, part Part) error {
+	err := d.writeInTurn(ctx, part)
+	if errors.Is(err, errTorn) {
+		d.awaitTornEnd(ctx)
+	}
+	return err
+}
+
+func (d *draft) writeInTurn(ctx context.Context, part Part) error {
 	select {
 	case d.writing <- struct{}{}:
 		defer func() { <-d.writing }()
@@ -80,7 +90,9 @@ func (d *draft) write(ctx context.Context, part Part) error {
 	if d.isOfEndedCopy(&part) && !part.Exposed {
 		return syscall.EINTR
 	}
-	if d.endCallBefore(&part) {
+	if crowded, err := d.endCallBefore(&part); err != nil {
+		return err
+	} else if crowded {
 		if err := d.awaitThinning(ctx, &part); err != nil {
 			return err
 		}
@@ -103,12 +115,13 @@ func (d *draft) write(ctx context.Context, part Part) error {
 	return d.accept(ctx, part)
 }
 
-// endCall needs file.mu.
-var errTorn = errors.New("a process was killed in the middle of a long write")
-
+// endCall leaves a torn one open, so that no cut comes after it. It needs file.mu.
 func (d *draft) endCall() {
-	if d.call != nil && d.call.Torn != nil && d.call.Torn() {
-		d.fail(errTorn)
+	if d.torn == nil && d.call != nil && d.call.Torn != nil && d.call.Torn() {
+		d.tear()
+	}
+	if d.torn != nil && d.err == nil {
+		return
 	}
 	if d.call != nil && d.call.Stepwise {
 		if d.endedCopies == nil {
@@ -133,16 +146,19 @@ func (d *draft) isOfEndedCopy(part *Part) bool {
 
 // endCallBefore ends the open call unless part may belong to it. It reports
 // whether the draft is so long that it has been cut, and must be published first.
-func (d *draft) endCallBefore(part *Part) (crowded bool) {
+func (d *draft) endCallBefore(part *Part) (crowded bool, _ error) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	if d.call != nil && !part.Mapped && !d.mayContinue(part) {
 		if d.call.isCutShort() {
 			// The call failed while this part was in hand, which makes the part look like the next call's.
 			d.cutShort = true
-			return false
+			return false, nil
 		}
 		d.endCall()
+	}
+	if d.torn != nil {
+		return false, errTorn
 	}
 	long := len(d.pieces) >= crowdedPieces || d.overwritesMuch()
 	if long && d.call != nil && !d.cutWanted {
@@ -153,7 +169,7 @@ func (d *draft) endCallBefore(part *Part) (crowded bool) {
 	if crowded || d.call == nil && d.cutWanted {
 		d.send(d.cut())
 	}
-	return crowded
+	return crowded, nil
 }
 
 func (d *draft) overwritesMuch() bool {
@@ -205,10 +221,15 @@ func (d *draft) dropPrivileges(ctx context.Context, part *Part) error {
 
 // takesNoParts returns why the draft takes no more parts, or nil. It needs file.mu.
 func (d *draft) takesNoParts() error {
-	if err := d.failure(); err != nil || !d.cutShort {
+	switch err := d.failure(); {
+	case err != nil:
 		return err
+	case d.torn != nil:
+		return errTorn
+	case d.cutShort:
+		return errCutShort
 	}
-	return errCutShort
+	return nil
 }
 
 func (d *draft) beginPart(part *Part) error {
@@ -218,12 +239,16 @@ func (d *draft) beginPart(part *Part) error {
 		return err
 	}
 	if d.call == nil {
-		d.callBytes = 0
+		d.callBytes, d.callStores = 0, 0
 		if part.Call != nil && len(part.Data) >= longPartBytes {
 			d.send(d.closeTail())
 		}
 	}
-	d.callBytes += len(part.Data)
+	if part.Mapped {
+		d.callStores += len(part.Data)
+	} else {
+		d.callBytes += len(part.Data)
+	}
 	d.parts++
 	d.writers[part.writer] = d.parts
 	d.copying = true
@@ -249,7 +274,7 @@ func (d *draft) endPart(part *Part, copyErr error) error {
 	}
 	if part.Mapped {
 		d.hasStores = true // again, since a publication may have emptied the draft meanwhile
-	} else {
+	} else if d.torn == nil {
 		d.call, d.callOffset = part.Call, part.Offset+uint64(len(part.Data))
 	}
 	if d.call == nil && d.cutWanted {

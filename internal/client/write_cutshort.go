@@ -21,7 +21,7 @@ func (c *Client) NoteReturnedCalls() {
 		if d, call := f.openCall(); call != nil && call.Returned() && !call.isCutShort() {
 			f.mu.Lock()
 			if d.call == call {
-				d.call = nil
+				d.endCall()
 			}
 			f.mu.Unlock()
 		}
@@ -103,7 +103,7 @@ func (d *draft) beginDrop(call *Call) (uncut []*piece, excess int, open bool) {
 	}
 	d.cutShort, d.copying = true, true
 	d.send(d.closeTail())
-	return slices.Clone(d.pieces[d.cutPieces:]), d.callBytes, true
+	return slices.Clone(d.pieces[d.cutPieces:]), d.callBytes + d.callStores, true
 }
 
 // storePart makes a piece of some bytes of a stored one, since a piece is published whole or not at all.

@@ -53,10 +53,13 @@ type draft struct {
 	call       *Call  // that may not be over
 	callOffset uint64 // where its next part would start
 	callBytes  int    // that have arrived since it began
+	callStores int    // bytes of maps that have come meanwhile
 	cutShort   bool   // it takes no more parts; see dropCall
 	cutPieces  int    // pieces[:cutPieces] are whole calls
 	cutParts   uint64 // parts, as of that cut
 	cutWanted  bool
+	// torn is nil unless call is. It closes once the draft has failed; see tear.
+	torn chan struct{}
 	// returnedParts is parts as of the Return of a delegation, until its drain begins.
 	returnedParts *uint64
 	// endedCopies has, by thread, the Stepwise calls that have been ended and may not have returned.
