@@ -56,7 +56,7 @@ func (h *heirs) remove(t *taker) {
 	}
 }
 
-// include reports whether the thread's process, or an ancestor of it, has the open file of a lost lock.
+// include reports whether the thread's process, or an ancestor of it, may have the open file of a lost lock.
 // For a call that only adds a name, an ancestor does not count if it handed the file to the lock's taker,
 // and has now closed that number and kept a copy, as a shell does for "{ ...; } 9>&-".
 func (h *heirs) include(caller proc.Thread, onlyAdds bool) bool {
@@ -77,10 +77,9 @@ func (h *heirs) include(caller proc.Thread, onlyAdds bool) bool {
 				return spares
 			})
 		}
-		for range 2 { // a look can miss a descriptor that is being moved
-			if slices.ContainsFunc(process.Descriptors(), isLost) {
-				return true
-			}
+		// One that is hidden stays so, and is barred as the taker or the opener.
+		if has := process.HasDescriptor(isLost); has == proc.Yes || has == proc.Unknown && !proc.Thread(process.PID).IsHidden() {
+			return true
 		}
 		line = append(line, process)
 	}
@@ -135,8 +134,12 @@ func (h *heirs) sweep() {
 	h.swept = time.Now()
 	h.mu.Unlock()
 	for looks := 0; looks < 2 && len(stranded) > 0; looks++ { // one can miss a file whose holder forks and exits
-		for d := range proc.AllDescriptors() {
+		allHeld := func(d proc.Descriptor) bool {
 			stranded = slices.DeleteFunc(stranded, func(t *taker) bool { return d.MayBeOf(t.file()) && t.isStranded() })
+			return len(stranded) == 0
+		}
+		if proc.AnyoneHas(allHeld) != proc.No {
+			return
 		}
 	}
 	for _, t := range stranded {
@@ -166,9 +169,9 @@ func (ts *takers) strand(file proc.File) *taker {
 // is still open on a dead mount may have been locked. One that is silent counts as dead until it answers.
 func (ts *takers) suspectStranded() {
 	asked := map[uint64]bool{ts.device: true}
-	for d := range proc.AllDescriptors() {
+	proc.AnyoneHas(func(d proc.Descriptor) bool {
 		if asked[d.Device] || d.BlockBytes != client.BlockBytes {
-			continue
+			return false
 		}
 		t := ts.strand(proc.File{Device: d.Device})
 		unlessStuck(func() bool {
@@ -178,7 +181,8 @@ func (ts *takers) suspectStranded() {
 			return true
 		}, func() {})()
 		asked[d.Device] = d.IsOpen()
-	}
+		return false
+	})
 }
 
 func (fs *filesystem) handleBehind(d proc.Descriptor) (handle *client.Handle) {

@@ -117,10 +117,10 @@ func (ts *takers) noteOpener(t *taker, opener proc.Thread) {
 		if !process.Has(opener) {
 			continue
 		}
-		if _, known := process.HasOpen(t.device, uint64(t.inode)); !known {
+		if process.HasOpen(t.file()) == proc.Unknown {
 			t.opener = ts.write(&taker{Process: process, device: t.device, incarnation: t.incarnation, inode: t.inode, of: ts}, "")
 		}
-		t.handedDown = slices.DeleteFunc(process.Descriptors(), func(d proc.Descriptor) bool { return d.File != t.file() })
+		t.handedDown = process.Descriptors(t.file())
 		return
 	}
 }
@@ -178,15 +178,16 @@ func (ts *takers) drop(chosen func(*taker) bool) {
 }
 
 // believes reports whether the taker may still think that it has its lock on an earlier mount.
-// One that a security module hides may for as long as anything keeps that mount in the kernel.
+// One that cannot be seen may for as long as anything keeps that mount in the kernel.
 func (t *taker) believes() bool {
 	if !t.isNoted() || !t.Alive() {
 		return false
 	}
-	if has, known := t.HasOpen(t.device, uint64(t.inode)); known {
-		return has
+	has := t.HasOpen(t.file())
+	if has == proc.No && strings.HasSuffix(t.note, heritableSuffix) { // such a lock lasts as long as its open file
+		has = t.HasMapped(t.file())
 	}
-	return t.isStranded()
+	return has == proc.Yes || has == proc.Unknown && t.isStranded()
 }
 
 // isNoted is false if the earlier mount still runs, and has seen it unlock.

@@ -44,7 +44,7 @@ func (fs *filesystem) retireLostFiles(ctx context.Context) error {
 // that it has given up. The lock of an open file needs no such help, since RELEASE still comes.
 func (t *taker) noteRetired() {
 	if t.handle == nil {
-		its := slices.DeleteFunc(t.Descriptors(), func(d proc.Descriptor) bool { return d.File != t.file() || !d.DropsLocks() })
+		its := slices.DeleteFunc(t.Descriptors(t.file()), func(d proc.Descriptor) bool { return !d.DropsLocks() })
 		t.retired.CompareAndSwap(nil, &its)
 	}
 }

@@ -15,7 +15,7 @@ import (
 // Only the server knows such a directory's times and count of links. A check needs neither, but makes the very request that stat(2) does.
 // The caller's call or stack tells them apart. Whether the directory has come to lie still, and can be lent, is found out in the background.
 func (fs *filesystem) statDir(r *request) (client.Answer, error) {
-	if record, cached := fs.client.CachedRecord(r.inode); cached && lendsDirs() && !fs.client.KnowsTimes(r.inode) && fs.onlyChecks(r.asker()) {
+	if record, cached := fs.client.CachedRecord(r.inode); cached && fs.lendsDirs() && !fs.client.KnowsTimes(r.inode) && fs.onlyChecks(r.asker()) {
 		fs.client.NoteCheck(r.inode)
 		return client.Answer{Attr: record, Partial: true}, nil
 	}
@@ -27,7 +27,7 @@ func (fs *filesystem) statDir(r *request) (client.Answer, error) {
 func (fs *filesystem) onlyChecks(by *proc.Caller) bool {
 	switch by.Call().Number {
 	case unix.SYS_OPENAT, unix.SYS_RENAMEAT2, unix.SYS_UNLINKAT, unix.SYS_MKDIRAT:
-		if lendsDirs() && !fs.leases.stopped.Load() {
+		if fs.lendsDirs() && !fs.leases.stopped.Load() {
 			return true
 		}
 	}
@@ -43,7 +43,7 @@ func (fs *filesystem) recallInode(inode paddock.Inode) (heeded bool) {
 // recallName is for client.OnRecall.
 func (fs *filesystem) recallName(dir paddock.Inode, name string) {
 	fs.recallLeases(schema.Link{Dir: dir, Name: name})
-	if at := (dentry.Place{Parent: fs.nodes.NodeOf(dir), Name: name}); lendsDirs() && fs.nodes.At(at).ID != 0 {
+	if at := (dentry.Place{Parent: fs.nodes.NodeOf(dir), Name: name}); fs.lendsDirs() && fs.nodes.At(at).ID != 0 {
 		fs.dirLoans.NoteRecalled(dir, at)
 	}
 }

@@ -72,7 +72,7 @@ func (fs *filesystem) deferLookUp(r *request, in *fuse.InHeader, at dentry.Place
 	if purpose == proc.ToUnlink {
 		did = unlinked
 	}
-	if purpose == proc.Unknown || !fs.willBeAsked(r, &dir, did) || purpose == proc.ToCreateOrOpen && fs.retries.admitted.Contains(admissionOf(r, foundTaken)) {
+	if purpose == proc.ToAnyEnd || !fs.willBeAsked(r, &dir, did) || purpose == proc.ToCreateOrOpen && fs.retries.admitted.Contains(admissionOf(r, foundTaken)) {
 		return false, nil
 	}
 	switch purpose {

@@ -49,7 +49,7 @@ type leases struct {
 
 // lease gives the name in the reply to a look-up its timeout, if any.
 func (fs *filesystem) lease(r *request, found dentry.Sighting, out *fuse.EntryOut) {
-	if last := fs.leases.unreachable.Load(); last != nil && time.Since(*last) < unreachableFor || !lendsDirs() || fs.isOwn(r.thread()) {
+	if last := fs.leases.unreachable.Load(); last != nil && time.Since(*last) < unreachableFor || !fs.lendsDirs() || fs.isOwn(r.thread()) {
 		return
 	}
 	// The kernel judges a chmod by the owner that it holds, and asks for none. It may ignore the one in this reply. See modes.

@@ -20,7 +20,7 @@ func (fs *filesystem) renameSource(r *request, now dentry.Sighting) (dentry.Sigh
 	var none dentry.Sighting
 	source := fs.trails.Follow(r.thread(), now)
 	loan := fs.dirLoans.Of(now.Name.Dir, now.At.Parent)
-	if now.Inode == 0 || !lendsDirs() || source.Inode != 0 && loan.EndsBy.Before(source.When) {
+	if now.Inode == 0 || !fs.lendsDirs() || source.Inode != 0 && loan.EndsBy.Before(source.When) {
 		return source, nil
 	}
 	// If the target was there when the source was found, what the kernel says of the two was true then.

@@ -21,14 +21,16 @@ func (fs *filesystem) checkedDir(r *request, node uint64) {
 	}
 }
 
-// lendsDirs is false of a mount that cannot see what its callers do, and so needs every step.
+// lendsDirs is false of a mount that cannot tell a step by its caller's stack, and so needs every step.
 // It is also false if there may be programs to refuse, which the kernel would answer from a loan. See admission.
-var lendsDirs = sync.OnceValue(func() bool { return proc.ShowsStacks() && proc.InFirstNamespace() })
+func (fs *filesystem) lendsDirs() bool { return fs.seesSteps.Load() && inFirstNamespace() }
+
+var inFirstNamespace = sync.OnceValue(proc.InFirstNamespace)
 
 // lendDir readies a directory's attributes for a reply, and sets how long they last.
 func (fs *filesystem) lendDir(node uint64, answer *client.Answer) {
 	var last dentry.DirLoan
-	if node == 0 || !lendsDirs() || !fs.dirLoans.Update(answer.Inode, node, func(l *dentry.DirLoan) { last = *l }) {
+	if node == 0 || !fs.lendsDirs() || !fs.dirLoans.Update(answer.Inode, node, func(l *dentry.DirLoan) { last = *l }) {
 		return
 	}
 	recalls := fs.dirLoans.Recalls.Load()

@@ -25,6 +25,7 @@ const (
 
 func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	if in.NodeId == dentry.LobbyNode {
+		fs.showStack(&in.InHeader)
 		out.Attr = lobbyAttr()
 		return fuse.OK
 	}

@@ -7,6 +7,7 @@ import (
 
 func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	if in.NodeId == probeNode {
+		fs.showStack(&in.InHeader)
 		return fuse.ReadResultData(buffer[:copy(buffer, probeBytes)]), fuse.OK
 	}
 	r := fs.begin(cancel, &in.InHeader)

@@ -53,13 +53,16 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 		return syscall.EINTR
 	}
 	last, next := f.unseen.Load(), (*unseenCall)(nil)
-	if err == nil && part.Call != nil && !call.IsCounted() {
+	if err == nil && part.Call != nil && (!call.IsCounted() || fs.hidesLength(r, f, call, &part, last, synced)) {
 		next, err = fs.watchUnseen(r, f, call, &part, last, in.Unique, synced)
 	}
 	defer func() { f.supersede(last, next, r.thread(), err) }()
-	if !f.direct && err == nil {
+	if !f.direct && err == nil && next == nil {
 		taken := fs.watchPaged(r, f, call, &part, synced)
 		defer func() { taken(err) }()
+	}
+	if err == nil && part.Call != nil && part.Call.Stepwise {
+		fs.watchCopy(r, f, call, &part)
 	}
 	if rest, goesOn := f.followCopy(r.thread(), call, &part); goesOn {
 		rest.fsyncFollows, synced = synced && !f.syncs && !f.direct, f.syncs

@@ -68,7 +68,7 @@ func (k *evicter) usesAIO(d *directReader, inode paddock.Inode) bool {
 		return false
 	}
 	seen := make(chan bool, 1)
-	go func() { seen <- d.Process.HasAIO() }()
+	go func() { seen <- d.Process.HasAIO() != proc.No && !d.Process.IsHidden() }()
 	select {
 	case uses := <-seen:
 		return uses
@@ -80,7 +80,7 @@ func (k *evicter) usesAIO(d *directReader, inode paddock.Inode) bool {
 		if !<-seen {
 			return
 		}
-		if _, has := proc.MapsOf(d.Process, proc.File{Device: k.number, Inode: uint64(inode)}); has {
+		if _, has := proc.MapsOf(d.Process, proc.File{Device: k.number, Inode: uint64(inode)}); has != proc.No {
 			k.client.LosePage(inode)
 		}
 	}()
@@ -129,7 +129,7 @@ func (k *evicter) MayBeReadInto(inode paddock.Inode, landed func() bool) bool {
 		mapped := func(test func(proc.Maps) bool) bool {
 			return reader.holdsUnlessStuck(func() bool {
 				maps, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)})
-				return has && test(maps)
+				return has == proc.Unknown || has == proc.Yes && test(maps)
 			})
 		}
 		return reader.able.Load() && (sources.MayBeRead() && mapped(sources.MayBeReadInto) || landed() && mapped(func(proc.Maps) bool { return true }))
@@ -144,10 +144,10 @@ func (k *evicter) ReadsAlone(inode paddock.Inode) bool {
 	}
 	users := 0
 	return !k.anyOf(k.everyStorer(inode), inode, func(reader *directReader, sources proc.Sources) bool {
-		has, known := proc.Find(uint32(reader.Process)).HasOpen(k.number, uint64(inode))
-		if has || !known || reader.holdsUnlessStuck(func() bool {
-			_, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)})
-			return has
+		file := proc.File{Device: k.number, Inode: uint64(inode)}
+		if proc.Find(uint32(reader.Process)).HasOpen(file) != proc.No || reader.holdsUnlessStuck(func() bool {
+			_, has := proc.MapsOf(reader.Process, file)
+			return has != proc.No
 		}) {
 			users++
 			return users > 1 || !sources.WaitsForItsReads()
@@ -158,7 +158,7 @@ func (k *evicter) ReadsAlone(inode paddock.Inode) bool {
 
 func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
 	k.anyDirectReader(inode, func(reader *directReader, _ proc.Sources) bool {
-		if maps, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)}); has {
+		if maps, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)}); has == proc.Yes { // in doubt, MayBeReadInto has the sync fail
 			e.Needed = true
 			maps.PageOut()
 		}

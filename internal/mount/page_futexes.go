@@ -45,11 +45,11 @@ func (fs *filesystem) noteSharers() {
 	if delete(programs, ""); len(programs) == 0 {
 		return
 	}
-	for _, process := range proc.Leaders() {
+	for _, process := range proc.UserProcesses() {
 		if _, known := fs.mappers.Load(process); known {
 			continue
 		}
-		if program := process.ProgramPath(); programs[program] && process.SharesMapOn(fs.number) {
+		if program := process.ProgramPath(); programs[program] && process.SharesMapOn(fs.number) != proc.No {
 			fs.mappers.Store(process, program)
 		}
 	}

@@ -26,7 +26,7 @@ func (fs *filesystem) openInput(r *request, f *openFile, flags uint32) bool {
 	if !fs.mapsDirectFiles {
 		return f.IsInput() && f.record.OpenInput(r.ctx, nil)
 	}
-	if !fs.splicesUnasked.Load() || f.LastAttr().Size < largeInputBytes && !f.record.IsWorthCaching() || !f.IsInput() {
+	if !fs.splicesUnasked.Load() || !fs.seesPageReads.Load() || f.LastAttr().Size < largeInputBytes && !f.record.IsWorthCaching() || !f.IsInput() {
 		return false
 	}
 	f.WantRecord()

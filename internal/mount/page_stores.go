@@ -54,10 +54,10 @@ func (fs *filesystem) mayLoseRead(r *request, syncs bool) bool {
 		if !fs.threads.MayTrace(process) {
 			return true
 		}
-		if _, has := proc.MapsOf(process, proc.File{Device: fs.number, Inode: uint64(r.inode)}); !has {
+		if _, has := proc.MapsOf(process, proc.File{Device: fs.number, Inode: uint64(r.inode)}); has == proc.No {
 			continue
 		}
-		if alone := process == r.thread() && process.IsOnlyThread(); process.HasRings() || !alone && (syncs || new(fs.readerOf(process)).Look().Any()) {
+		if alone := process == r.thread() && process.IsOnlyThread(); process.HasRings() != proc.No || !alone && (syncs || new(fs.readerOf(process)).Look().Any()) {
 			return true
 		}
 	}

@@ -17,15 +17,19 @@ func (fs *filesystem) fillMaps(r *request, offset uint64, data []byte) error {
 		return nil
 	}
 	call, err := fs.callIn(r)
-	if err != nil || r.thread().ReadsIntoPrivateMemory(call) {
+	if err != nil {
 		return err
 	}
-	read, seen := r.thread().Read(call, uint64(r.inode))
-	if !seen {
-		return nil
-	}
 	dropsPages := func(device uint64) bool { return device == fs.number || fs.device.NeighbourHasMaps(device) }
-	return fs.reach(r.thread().InSharedMaps(read.Targets(offset, data), dropsPages), r.thread().Fill)
+	var targets []proc.Target
+	err = r.awaitMemory(func() (err error) {
+		targets, err = r.thread().MappedTargets(call, uint64(r.inode), offset, data, dropsPages)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return fs.reach(targets, r.thread().Fill)
 }
 
 // reach uses a caller's memory. A fault there may be a request of our own.

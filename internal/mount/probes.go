@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"sync"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // A kernel's version says little of what it does, since vendors port changes back. So a new mount tries it, on a file that only a visitor finds.
@@ -16,8 +18,13 @@ var probeBytes = []byte("xx")
 
 // onProbeFile runs try on a visitor, with a descriptor of that file.
 func (fs *filesystem) onProbeFile(size uint64, flags int, try func(fd int) error) error {
+	return fs.visitProbeFile(&visit{}, size, flags, try)
+}
+
+func (fs *filesystem) visitProbeFile(v *visit, size uint64, flags int, try func(fd int) error) error {
 	attr := api.Attr{Inode: probeNode, Mode: unix.S_IFREG | 0o666, Links: 1, Size: size}
-	return fs.asVisitor(&visit{attr: func() (api.Attr, error) { return attr, nil }}, func() error {
+	v.attr = func() (api.Attr, error) { return attr, nil }
+	return fs.asVisitor(v, func() error {
 		fd, err := fs.byName(flags)
 		if err != nil {
 			return err
@@ -33,6 +40,28 @@ func (fs *filesystem) readProbeCache(offset uint64, into []byte) (n int) {
 	other.Go(func() { n = fs.device.ReadCache(probeNode, offset, into) })
 	other.Wait()
 	return n
+}
+
+// probeStacks finds out whether a step along a path and a read of pages can be told by their stacks. A kernel may show none, or have inlined or renamed
+// the functions that are looked for. The mount could then take back no name and no input in time, so it lends none.
+func (fs *filesystem) probeStacks() {
+	v := &visit{watched: func(stack proc.Stack) {
+		fs.seesSteps.CompareAndSwap(false, stack.Steps())
+		fs.seesPageReads.CompareAndSwap(false, stack.TakesPages())
+	}}
+	err := fs.visitProbeFile(v, 1, unix.O_RDONLY, func(fd int) error {
+		_, err := unix.Pread(fd, make([]byte, 1), 0)
+		return err
+	})
+	if !fs.seesSteps.Load() || !fs.seesPageReads.Load() {
+		fs.log.Warn("this kernel's stacks are not recognised, so the mount is slower", "caches_names", fs.seesSteps.Load(), "caches_inputs", fs.seesPageReads.Load(), "error", err)
+	}
+}
+
+func (fs *filesystem) showStack(in *fuse.InHeader) {
+	if v := fs.visitors.of(in); v != nil && v.watched != nil {
+		v.watched(fs.threads.Stack(proc.Thread(in.Pid)))
+	}
 }
 
 // probeRaises tries Device.RaiseSize, which rests on nothing that is documented.

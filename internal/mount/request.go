@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"fmt"
 	"syscall"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/client/cache"
 	"github.com/paddockfs/paddock/internal/mount/fusedev"
 	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const stale = fuse.Status(syscall.ESTALE)
@@ -26,6 +28,8 @@ type request struct {
 	fs     *filesystem
 	// hidesFlags marks a write whose call may have flags that cannot be seen.
 	hidesFlags bool
+	// write is nil until writeCall has read it.
+	write *proc.VectoredWrite
 }
 
 func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) request {
@@ -62,6 +66,19 @@ func (fs *filesystem) callIn(r *request) (proc.Call, error) {
 	default:
 		return call, nil
 	}
+}
+
+// awaitMemory repeats a look at the caller's memory for as long as that is locked. It is only for a request that holds no page, which the lock's holder might need.
+func (r *request) awaitMemory(look func() error) error {
+	const pause = 10 * time.Millisecond
+	began, err := time.Now(), look()
+	for errors.Is(err, proc.ErrLocked) && time.Since(began) < r.fs.client.Patience() && wait.For(r.ctx, pause) {
+		err = look()
+	}
+	if err != nil {
+		return fmt.Errorf("%v: %w", err, paddock.ErrUnavailable)
+	}
+	return nil
 }
 
 // seesOpener reports whether /proc shows the call that is opening a file, and so will probably show its reads and writes.

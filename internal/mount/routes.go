@@ -161,6 +161,7 @@ func (fs *filesystem) findLobby() {
 		} else {
 			fs.probeSplices()
 		}
+		fs.probeStacks()
 	}()
 	select {
 	case <-found:

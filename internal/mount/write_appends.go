@@ -61,5 +61,5 @@ func (f *openFile) takeUnlessAmbiguous(r *request, w vfs.Write, take func() erro
 // Only a cached write that must be synced is followed by an FSYNC, which marks its end exactly. But it changes the pages before it asks.
 // So it is only for a writer whose calls may not show in /proc. A wrong guess costs an error, and no data: see syncedCall.
 func (fs *filesystem) syncsThroughPages(r *request, f *openFile, flags uint32) bool {
-	return flags&syscall.O_ACCMODE != syscall.O_RDONLY && f.syncs && (!fs.seesOpener(r) || r.thread().HasRings())
+	return flags&syscall.O_ACCMODE != syscall.O_RDONLY && f.syncs && (!fs.seesOpener(r) || r.thread().HasRings() == proc.Yes)
 }

@@ -58,6 +58,20 @@ func (fs *filesystem) callOf(f *openFile, writer proc.Thread, in proc.Call, leng
 		Returned: unlessStuck(returned, func() { fs.probe(f) })}
 }
 
+// writeCall returns the buffers of the call that begins with the part. A vector is read once, unless that fails.
+func (r *request) writeCall(call proc.Call, part *client.Part) proc.VectoredWrite {
+	if r.write == nil || r.write.Err != nil {
+		r.write = new(r.thread().VectoredWrite(call, uint64(r.inode), part.Offset, part.Append))
+	}
+	return *r.write
+}
+
+// isSource reports whether the call's buffers have the bytes that the kernel sends, of which data follows the first done.
+// A filesystem that is stacked on this one may be writing others. To compare them is the last resort, since another thread may be changing them.
+func (r *request) isSource(write proc.VectoredWrite, done uint64, data []byte) bool {
+	return write.IsTo(proc.File{Device: r.fs.number, Inode: uint64(r.inode)}) || write.Has(done, data) || r.asker().Stack().WritesThroughOverlay()
+}
+
 // unlessStuck returns a function that asks returned, but says false and calls instead if the answer is slow to come.
 //
 // Reading about a thread in /proc blocks while it is in execve(2). Linux 6.1 closes its files in that time,

@@ -59,7 +59,7 @@ func (fs *filesystem) watchPaged(r *request, f *openFile, call proc.Call, part *
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if returned := part.Call.Returned; c.left > length {
-		part.Call.Torn = func() bool { return c.copied.Load() || c.replaceable || c.thread.IsKilled() || c.thread.Leader() == 0 }
+		part.Call.Torn = func() bool { return c.copied.Load() || c.replaceable || c.thread.MayHaveDiedInCall() }
 		part.Call.Returned = func() bool {
 			over := returned()
 			if over && fs.pagedCallOf(f.Inode()) == c {
@@ -92,18 +92,17 @@ func beginPagedCall(r *request, f *openFile, call proc.Call, part *client.Part, 
 	if !call.IsCounted() {
 		return nil
 	}
-	write := r.thread().VectoredWrite(call, uint64(r.inode), part.Offset, part.Append)
+	write := r.writeCall(call, part)
 	seeks, goesOn := !call.NamesOffset() && !part.Append && call.Buffers() > 0, write.Length() > uint64(len(part.Data))
 	if !goesOn && !(seeks && synced) {
 		return nil
 	}
 	c := &pagedCall{file: f, thread: r.thread(), serial: part.Call.Serial, start: part.Offset, seeks: seeks, syncs: seeks && synced, left: write.Length(),
 		rest: client.Part{Offset: part.Offset, Append: part.Append, Author: part.Author}}
-	c.replaceable = c.left > maxPartBytes && r.asker().IsReplaceable()
+	defer func() { c.replaceable = goesOn && !c.copied.Load() && r.asker().IsReplaceable() }()
 	if goesOn && c.left <= maxPartBytes {
-		all := write.Read(make([]byte, c.left), 0, part.Offset)
-		// A filesystem that is stacked on this one may be writing other bytes than its caller's.
-		if !bytes.HasPrefix(all, part.Data) {
+		all, err := write.Read(make([]byte, c.left), 0, part.Offset)
+		if err != nil || !bytes.HasPrefix(all, part.Data) && !r.isSource(write, 0, part.Data) {
 			return c
 		}
 		if uint64(len(all)) < c.left {
@@ -151,7 +150,7 @@ func (fs *filesystem) between(inode paddock.Inode, thread uint32) {
 func (fs *filesystem) doubtWithdrawnPages() {
 	fs.device.HeedWithdrawals(func() {
 		for _, f := range fs.files.all() {
-			if !f.direct && fs.mapsDirectFiles { // older kernels discard those pages
+			if writes := f.stores || !f.reads; writes && !f.direct && fs.mapsDirectFiles { // older kernels discard those pages
 				f.record.DoubtPages()
 			}
 		}

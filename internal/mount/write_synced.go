@@ -16,7 +16,7 @@ import (
 //
 // No FSYNC follows it, and if one part fails the kernel reports the earlier ones as written. So no part may be answered before it
 // is published, and yet the call must be published whole. Its first part therefore fetches the rest from the caller's memory,
-// and the later ones have nothing left to do. Where that memory cannot be found, as with io_uring, a part that
+// and the later ones have nothing left to do. It waits for memory that is locked. Where that memory cannot be found, as with io_uring, a part that
 // may have others behind it is refused, before any of its call has been taken. A splice(2) is not promised whole, so each of its parts is published.
 type syncedCall struct {
 	mu      sync.Mutex
@@ -26,7 +26,8 @@ type syncedCall struct {
 	taken   uint64 // into the draft
 	seeks   bool   // the call goes by the open file's offset
 
-	lag atomic.Pointer[lag] // see write_killed.go
+	lag  atomic.Pointer[lag]         // see write_killed.go
+	copy atomic.Pointer[watchedCopy] // see write_copies.go
 }
 
 // A partID tells a part from those of other calls.
@@ -64,7 +65,13 @@ func (fs *filesystem) takeWhole(r *request, f *openFile, call proc.Call, part cl
 	if id := (partID{r.thread(), serial, part.Offset}); s.arrived == 0 || s.next != id {
 		s.write = proc.VectoredWrite{}
 		if s.next != id || !call.IsCounted() { // or else it is in the middle of a call whose buffers could not be read
-			s.write = r.thread().VectoredWrite(call, uint64(r.inode), part.Offset, part.Append)
+			s.write = r.writeCall(call, &part)
+		}
+		if synced && s.write.Err == proc.ErrLocked {
+			if err := r.awaitMemory(func() error { s.write = r.writeCall(call, &part); return s.write.Err }); err != nil {
+				s.arrived = 0
+				return err
+			}
 		}
 		s.next, s.arrived, s.taken = id, 0, 0
 		s.seeks = !call.NamesOffset() && !part.Append
@@ -81,7 +88,7 @@ func (fs *filesystem) takeWhole(r *request, f *openFile, call proc.Call, part cl
 			part.Call = nil
 		}
 		if s.write.Length() > s.arrived {
-			err = fs.takeRest(r, f, part)
+			err = fs.takeRest(r, f, part, synced)
 		} else {
 			err, s.taken = f.take(r, part, false), s.arrived
 		}
@@ -93,21 +100,31 @@ func (fs *filesystem) takeWhole(r *request, f *openFile, call proc.Call, part cl
 }
 
 // takeRest writes the part, and what follows it in the caller's memory, as one call. It needs f.synced.mu.
-func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part) error {
-	s := &f.synced
-	var returned, whole atomic.Bool
+//
+// If the rest cannot be read, a synced call fails. Any other goes on with the kernel's next part, and is torn if its caller dies before the last.
+func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part, synced bool) error {
+	s, writer := &f.synced, r.thread()
+	follows := r.isSource(s.write, s.taken, part.Data)
+	if synced && !follows {
+		return syscall.EOPNOTSUPP
+	}
+	var returned, whole, replaceable atomic.Bool
 	defer returned.Store(true)
 	if part.Call == nil {
-		part.Call = &client.Call{Thread: uint32(r.thread()), Serial: s.next.serial, Returned: func() bool { return returned.Load() },
-			CutShort: func() bool { return returned.Load() && !whole.Load() }}
+		part.Call = &client.Call{Thread: uint32(writer), Serial: s.next.serial, Returned: func() bool { return returned.Load() },
+			CutShort: func() bool { return returned.Load() && !whole.Load() && fs.device.Severed() }}
 	}
+	mayHaveDied := part.Call.Torn
+	if mayHaveDied == nil {
+		mayHaveDied = func() bool { return replaceable.Load() || writer.MayHaveDiedInCall() }
+	}
+	part.Call.Torn = func() bool { return !whole.Load() && (synced || mayHaveDied()) }
 
-	// A filesystem that is stacked on this one may be writing other bytes than its caller's.
-	follows := s.write.Has(s.taken, part.Data)
-	if follows {
-		part.Call.Torn = nil // no kill can keep the rest out
-	}
 	buffer := make([]byte, min(s.write.Length()-s.arrived, maxPartBytes))
+	fetch := func() (err error) {
+		part.Data, err = s.write.Read(buffer, s.taken, part.Offset)
+		return err
+	}
 	for !fs.device.Severed() { // after which the caller moves on, and its memory may change
 		if len(part.Data) == 0 {
 			whole.Store(true)
@@ -121,8 +138,14 @@ func (fs *filesystem) takeRest(r *request, f *openFile, part client.Part) error 
 			return err
 		}
 		s.taken, part.Offset = s.taken+uint64(len(part.Data)), part.Offset+uint64(len(part.Data))
-		if part.Data = nil; follows {
-			part.Data = s.write.Read(buffer, s.taken, part.Offset)
+		if synced {
+			if err := r.awaitMemory(fetch); err != nil {
+				fs.between(r.inode, uint32(writer))
+				return err
+			}
+		} else if !follows || fetch() != nil {
+			replaceable.Store(r.asker().IsReplaceable())
+			return nil
 		}
 	}
 	return syscall.ENOTCONN

@@ -5,18 +5,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
-// The mount has no copy of the rest of a write by io_uring, io_submit(2) or a 32-bit program. Only the death of its program can cut such a call short
-// without a true count. That may leave no trace, since the kernel makes no request for a part whose buffer it can no longer page in. So there is one rule:
+// The mount has no copy of the rest of a write by io_uring, io_submit(2) or a 32-bit program, nor of one whose vector it cannot read. Only the death of its program
+// can cut such a call short without a true count. That may leave no trace, since the kernel makes no request for a part whose buffer it can no longer page in. So there is one rule:
 //
 //	A call counts as whole only if its program outlived it, or if its bytes are all of a request that the program has made to that file.
 //
-// Any other is dropped, and the file's writers fail. If a request showed that it went further, the calls before it have been published first.
+// Any other is dropped, and the file's writers fail. The calls before it are published.
 //
-// A ring's worker also ends with the thread that made it, a program may take its results and then exit, and a request may name a registered file.
+// A ring's worker also ends with the thread that made it, a program may take its results and then exit, and a request may name a registered file or a vector that has been used again.
 // /proc hints at each, and proves none. Such a call is kept in doubt: the file becomes incomplete, unless the program closes or syncs it.
 
 // An unseenCall is such a write, as of one of its parts. If no request was found, it may be several that follow each other.
@@ -25,9 +27,12 @@ type unseenCall struct {
 	thread       proc.Thread
 	serial, next uint64              // of the part that would follow
 	arrived      uint64              // bytes
+	begins       uint64              // the offset of the first part that may not have been its call's last
+	wasShort     bool                // the part had less than maxPartBytes
 	requests     []proc.WriteRequest // that begin with just those
 	ended        bool                // one of them has no more
 	proved       bool                // and is known to be to this file
+	hinted       bool                // an entry of a ring names this place, and too few buffers to go on
 	rings        *proc.HeldRings
 	program      *proc.Program
 	told         atomic.Bool // of an error, while its caller lived
@@ -36,23 +41,55 @@ type unseenCall struct {
 // ringsHeldFor bounds the hold on rings whose call is never asked about, as when its draft has failed.
 const ringsHeldFor = time.Minute
 
+// hidesLength reports whether a part of a counted call is of an unseenCall. A synced direct one waits for its vector instead.
+func (fs *filesystem) hidesLength(r *request, f *openFile, call proc.Call, part *client.Part, last *unseenCall, synced bool) bool {
+	switch {
+	case call.Buffers() == 0 || synced && f.direct:
+		return false
+	case last != nil && last.thread == r.thread() && last.serial == part.Call.Serial && last.next == part.Offset:
+		return true
+	case f.direct && (!mayBeginRecord(call, part) || f.synced.isUnderWay()), fs.pagedCallOf(r.inode) != nil:
+		return false
+	}
+	return r.writeCall(call, part).Err != nil
+}
+
 // watchUnseen prepares a part. Last is the file's unseen call as of the part before, if any, and unique is the number of the request.
 func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part *client.Part, last *unseenCall, unique uint64, synced bool) (*unseenCall, error) {
 	writer, length := r.asker(), uint64(len(part.Data))
 	if writer.IsKernelThread() {
 		return nil, nil
 	}
-	c := &unseenCall{file: f, thread: writer.Thread, serial: part.Call.Serial, next: part.Offset + length}
+	c := &unseenCall{file: f, thread: writer.Thread, serial: part.Call.Serial, next: part.Offset + length, wasShort: length < maxPartBytes}
 	if writer.ServesRing() {
 		c.rings = c.thread.HoldBusyRings()
 	}
 	begins := last == nil || last.ended || last.told.Load() || !f.Continues(part) || last.thread != c.thread || last.next != part.Offset
-	if begins {
-		c.requests = writer.WriteRequests(c.rings, proc.File{Device: fs.number, Inode: uint64(r.inode)}, part.Offset, part.Append)
-	} else {
-		c.requests, c.arrived, c.program = slices.Clone(last.requests), last.arrived, last.program
+	// A short part whose request was not found may have ended its call, so the next may have a request of its own.
+	mayBegin := begins || c.rings != nil && last.rings != nil && last.wasShort && len(last.requests) == 0
+	if mayBegin {
+		c.requests, c.begins = writer.WriteRequests(c.rings, proc.File{Device: fs.number, Inode: uint64(r.inode)}, part.Offset, part.Append), part.Offset
+		cannotGoOn := func(w proc.WriteRequest) bool {
+			return f.direct && c.wasShort && w.Vectored > 0 && !mayFillPart(len(part.Data), w.Vectored)
+		}
+		c.hinted = slices.ContainsFunc(c.requests, cannotGoOn)
+		c.match(part.Data)
+		c.requests = slices.DeleteFunc(c.requests, cannotGoOn) // whatever its vector has come to say
 	}
-	c.match(part.Data)
+	if !mayBegin || !begins && !c.seemsToFollow(last) {
+		c.requests, c.arrived, c.begins = slices.Clone(last.requests), last.arrived, last.begins
+		c.match(part.Data)
+	}
+	if !begins {
+		c.program = last.program
+	}
+	if !begins && last.wasShort && f.direct && call.Number == unix.SYS_SPLICE { // only a pipe with hundreds of buffers has more
+		c.begins = part.Offset
+	}
+	if call.Buffers() > 0 && f.direct && !mayBeginRecord(call, part) {
+		c.ended, c.proved = true, true
+	}
+	part.Call.Begins = c.begins
 	if c.ended {
 		c.rings.Close()
 	} else if c.rings != nil {
@@ -66,7 +103,7 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 	}
 	// The bytes of a splice(2) are the kernel's, so only a withdrawal can end it early.
 	mayGoOn := !c.proved && writer.WritesOwnMemory()
-	if mayGoOn && c.program == nil {
+	if !c.proved && c.program == nil {
 		c.program = fs.programs.Of(writer)
 	}
 	replaceable := mayGoOn && writer.IsReplaceable()
@@ -77,11 +114,12 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 	}
 	part.Call.Torn = func() bool {
 		defer c.rings.Close()
-		suspect := mayGoOn || unsynced || !c.ended && (fs.device.LastWithdrawn() > unique || length == maxPartBytes)
-		if !suspect || c.told.Load() || !replaceable && !c.thread.IsDying() {
+		seemsCut := unsynced || !c.ended && (fs.device.LastWithdrawn() > unique || !c.wasShort)
+		if !mayGoOn && !seemsCut || c.told.Load() || !replaceable && (!c.thread.IsDying() || c.rings == nil && c.thread.HasExited()) {
 			return false
 		}
-		if seemsWhole := c.ended && !unsynced || c.rings.AreReaped() || c.program.SeemsToRun(); !seemsWhole {
+		seemsOver := c.ended || len(c.requests) == 0 && (c.hinted || c.rings.HaveGivenResult())
+		if seemsWhole := seemsOver && !seemsCut || c.rings.AreReaped() || c.program.SeemsToRun(); !seemsWhole {
 			return true
 		}
 		if !c.proved {
@@ -95,14 +133,21 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 	return c, nil
 }
 
+// seemsToFollow reports whether the part seems to begin a call, after one whose request was not found. That decides only how much is dropped, from a file that is then incomplete.
+func (c *unseenCall) seemsToFollow(last *unseenCall) bool {
+	posted := c.rings.HavePostedSince(last.rings)
+	return c.ended || len(c.requests) > 0 || c.hinted || last.hinted || posted == proc.Yes || posted == proc.Unknown && c.file.direct
+}
+
 // match takes in a part, and keeps the requests that go on with its bytes.
 func (c *unseenCall) match(data []byte) {
 	from := c.arrived
 	c.arrived += uint64(len(data))
-	ends := func(w proc.WriteRequest) bool { return w.Length() == c.arrived && w.Has(from, data) }
+	has := func(w proc.WriteRequest) bool { return w.IsCertain || w.Has(from, data) }
+	ends := func(w proc.WriteRequest) bool { return w.Length() == c.arrived && has(w) }
 	c.proved = slices.ContainsFunc(c.requests, func(w proc.WriteRequest) bool { return !w.ToAnyFile && ends(w) })
 	if c.ended = c.proved || slices.ContainsFunc(c.requests, ends); !c.ended {
-		c.requests = slices.DeleteFunc(c.requests, func(w proc.WriteRequest) bool { return w.Length() <= c.arrived || !w.Has(from, data) })
+		c.requests = slices.DeleteFunc(c.requests, func(w proc.WriteRequest) bool { return w.Length() <= c.arrived || !has(w) })
 	}
 }
 

@@ -69,9 +69,9 @@ func (t Thread) submittedWrite(call Call, inode, offset uint64, appends bool) Ve
 	case !found || !all || len(byOffset) < len(writes) || appends && len(writes) > 1:
 		return VectoredWrite{}
 	case w.Opcode == aioPwrite:
-		return t.writeOfBuffer(w.Address, w.Count)
+		return t.writeOf(w.Descriptor, w.Address, w.Count, 0)
 	default:
-		return t.writeOfVector(w.Address, w.Count)
+		return t.writeOf(w.Descriptor, w.Address, w.Count, 8)
 	}
 }
 
@@ -87,7 +87,9 @@ func (t Thread) ReadOf(call Call, inode, offset uint64) (_ Read, seen bool) {
 		if as.Args[1], as.Args[2] = request.Address, request.Count; request.Opcode == aioPreadv {
 			as.Number = unix.SYS_READV
 		}
-		if read := (Read{request.Offset, t.readBuffers(as)}); read.Start <= offset && offset-read.Start < read.Length() {
+		buffers, err := t.readBuffers(as)
+		all = all && err == nil
+		if read := (Read{request.Offset, buffers}); read.Start <= offset && offset-read.Start < read.Length() {
 			covering = append(covering, read)
 		}
 	}

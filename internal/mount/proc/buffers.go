@@ -2,7 +2,6 @@ package proc
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -27,7 +26,7 @@ type Read struct {
 
 // Read reports false if the call is not seen to be one, of that inode.
 func (t Thread) Read(call Call, inode uint64) (_ Read, seen bool) {
-	buffers := t.readBuffers(call)
+	buffers, _ := t.readBuffers(call)
 	if buffers == nil {
 		return Read{}, false
 	}
@@ -36,22 +35,26 @@ func (t Thread) Read(call Call, inode uint64) (_ Read, seen bool) {
 }
 
 // readBuffers returns nil if the call is not seen to be a read.
-func (t Thread) readBuffers(call Call) []struct{ Address, Length uint64 } {
-	const maxBuffers = 1024 // the kernel's own limit
-	buffers := []struct{ Address, Length uint64 }{{call.Args[1], call.Args[2]}}
+func (t Thread) readBuffers(call Call) ([]struct{ Address, Length uint64 }, error) {
 	switch call.Number {
 	case unix.SYS_READ, unix.SYS_PREAD64:
+		return []struct{ Address, Length uint64 }{{call.Args[1], call.Args[2]}}, nil
 	case unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
-		buffers = make([]struct{ Address, Length uint64 }, min(call.Args[2], maxBuffers))
-		encoded := make([]byte, binary.Size(buffers))
-		if !t.readMemory(call.Args[1], encoded) {
-			return nil
-		}
-		binary.Decode(encoded, binary.NativeEndian, buffers) // fails only if it is given too few bytes
-	default:
-		return nil
+		return t.vector(call.Args[1], call.Args[2], 8)
 	}
-	return buffers
+	return nil, nil
+}
+
+// vector reads that many buffers, each described by two words of that many bytes.
+func (t Thread) vector(address, count uint64, word int) (buffers []struct{ Address, Length uint64 }, _ error) {
+	encoded := make([]byte, 2*word*int(min(count, mostBuffers)))
+	if err := t.fetch(address, encoded); err != nil {
+		return nil, err
+	}
+	for buffer := range slices.Chunk(encoded, 2*word) {
+		buffers = append(buffers, struct{ Address, Length uint64 }{wordIn(buffer[:word]), wordIn(buffer[word:])})
+	}
+	return buffers, nil
 }
 
 // Length returns how many bytes it has asked for.
@@ -94,12 +97,8 @@ type sharedMap struct {
 	from, to, offset uint64
 }
 
-func (t Thread) sharedMaps() []sharedMap {
-	return parseSharedMaps(t.unlessDeadlocked(func() []byte { return t.read("maps") }))
-}
-
-func parseSharedMaps(text []byte) (maps []sharedMap) {
-	for line := range strings.Lines(string(text)) {
+func (table mapTable) shared() (maps []sharedMap) {
+	for line := range strings.Lines(table.text) {
 		if !strings.Contains(line, "s ") {
 			continue
 		}
@@ -114,9 +113,20 @@ func parseSharedMaps(text []byte) (maps []sharedMap) {
 	return maps
 }
 
-// InSharedMaps returns the parts of the targets that lie in shared maps of files on the chosen devices.
-func (t Thread) InSharedMaps(targets []Target, chosen func(device uint64) bool) (mapped []Target) {
-	for _, m := range t.sharedMaps() {
+// MappedTargets returns where a read of the inode puts the bytes at that offset, as far as that is in shared maps of files on the chosen devices.
+// It returns none for a call that is not a read of the inode.
+func (t Thread) MappedTargets(call Call, inode, offset uint64, data []byte, chosen func(device uint64) bool) (mapped []Target, _ error) {
+	buffers, err := t.readBuffers(call)
+	if buffers == nil || t.arePrivate(buffers) {
+		return nil, err
+	}
+	start, seen := t.readsFrom(call, inode)
+	if !seen {
+		return nil, nil
+	}
+	table, err := t.maps()
+	targets := Read{start, buffers}.Targets(offset, data)
+	for _, m := range table.shared() {
 		for _, target := range targets {
 			start, end := max(m.from, target.Address), min(m.to, target.Address+uint64(len(target.Data)))
 			if start < end && chosen(m.Device) {
@@ -124,13 +134,16 @@ func (t Thread) InSharedMaps(targets []Target, chosen func(device uint64) bool) 
 			}
 		}
 	}
-	return mapped
+	return mapped, err
 }
 
-// HasRings reports whether the thread's process has set up io_uring or Linux AIO.
-func (t Thread) HasRings() bool {
-	maps := t.unlessDeadlocked(func() []byte { return t.read("maps") })
-	return bytes.Contains(maps, []byte("[io_uring]")) || bytes.Contains(maps, []byte("/[aio]"))
+// HasRings says whether the thread's process has set up io_uring or Linux AIO.
+func (t Thread) HasRings() Answer {
+	table, err := t.maps()
+	if err != nil {
+		return Unknown
+	}
+	return answer(strings.Contains(table.text, "[io_uring]") || strings.Contains(table.text, "/[aio]"))
 }
 
 var errNotKept = errors.New("a memory map did not keep the bytes that were read into it")

@@ -3,7 +3,6 @@ package proc
 import (
 	"bytes"
 	"context"
-	"errors"
 	"maps"
 	"os"
 	"slices"
@@ -208,8 +207,6 @@ func (w *watched) judge(t Thread, call []byte, err error) sighting {
 	return inside
 }
 
-func isGone(err error) bool { return errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) }
-
 // isIdle reports whether the thread sleeps where no call on a file does. It never blocks.
 func (t Thread) isIdle() bool {
 	fd, err := unix.Open(t.path("wchan"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
@@ -230,7 +227,7 @@ func (t Thread) dozes() bool {
 	turns := t.read("schedstat")
 	status, err := os.ReadFile(t.path("status"))
 	state := field(status, "State")
-	return isGone(err) || (strings.HasPrefix(state, "S") || strings.HasPrefix(state, "I")) && t.IsOutsideFUSE() && bytes.Equal(t.read("schedstat"), turns)
+	return isGone(err) || isZombie(status) || (strings.HasPrefix(state, "S") || strings.HasPrefix(state, "I")) && t.IsOutsideFUSE() && bytes.Equal(t.read("schedstat"), turns)
 }
 
 // threadsOf lists them twice, since a listing can skip one when another ends.
@@ -245,5 +242,5 @@ func threadsOf(process string) []Thread {
 			threads[Thread(number)] = true
 		}
 	}
-	return slices.Collect(maps.Keys(threads))
+	return slices.Sorted(maps.Keys(threads))
 }

@@ -39,29 +39,34 @@ func Futexes(process Thread) (futexes []Futex, lives bool) {
 		}
 	}
 	if len(addresses) == 0 {
-		return nil, len(threads) > 0
+		return nil, process.Leader() != 0
 	}
-	for _, m := range process.sharedMaps() {
+	table, _ := process.maps() // or else they are found at the next look
+	for _, m := range table.shared() {
 		for _, address := range addresses {
 			if m.from <= address && address < m.to {
-				futexes = append(futexes, Futex{m.File, m.offset + address - m.from, fmt.Sprintf("/proc/%d/map_files/%x-%x", process, m.from, m.to)})
+				futexes = append(futexes, Futex{m.File, m.offset + address - m.from, table.link(m)})
 			}
 		}
 	}
 	return futexes, true
 }
 
-// Leader returns the first thread of its process, or 0 if it has ended.
+// Leader returns the first thread of its process, or 0 if the thread is gone or its process has ended.
 func (t Thread) Leader() Thread {
-	number, _ := strconv.ParseUint(field(t.read("status"), "Tgid"), 10, 32)
+	status := t.read("status")
+	if isLastZombie(status) {
+		return 0
+	}
+	number, _ := strconv.ParseUint(field(status, "Tgid"), 10, 32)
 	return Thread(number)
 }
 
 // IsOnlyThread reports whether its process has no other.
 func (t Thread) IsOnlyThread() bool { return field(t.read("status"), "Threads") == "1" }
 
-// Leaders returns the first thread of every process.
-func Leaders() (leaders []Thread) {
+// leaders returns the first thread of every process.
+func leaders() (leaders []Thread) {
 	for _, name := range processes() {
 		if number, err := strconv.ParseUint(name, 10, 32); err == nil {
 			leaders = append(leaders, Thread(number))
@@ -71,14 +76,21 @@ func Leaders() (leaders []Thread) {
 }
 
 // ProgramPath returns the path of what it runs, or "" if that cannot be seen.
-func (t Thread) ProgramPath() string {
-	path, _ := os.Readlink(fmt.Sprintf("/proc/%d/exe", t))
+func (t Thread) ProgramPath() (path string) {
+	t.askLiving(func(living Thread) Answer {
+		path, _ = os.Readlink(living.path("exe"))
+		return answer(path != "")
+	})
 	return strings.TrimSuffix(path, " (deleted)")
 }
 
-// SharesMapOn reports whether it has a shared map of a file on the device.
-func (t Thread) SharesMapOn(device uint64) bool {
-	return slices.ContainsFunc(t.sharedMaps(), func(m sharedMap) bool { return m.Device == device })
+// SharesMapOn says whether it has a shared map of a file on the device.
+func (t Thread) SharesMapOn(device uint64) Answer {
+	table, err := t.maps()
+	if err != nil {
+		return Unknown
+	}
+	return answer(slices.ContainsFunc(table.shared(), func(m sharedMap) bool { return m.Device == device }))
 }
 
 // Wake has the sleepers look at the word again. That takes a map of the file, which a mount must not make itself:

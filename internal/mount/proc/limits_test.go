@@ -24,7 +24,7 @@ func TestAnotherUsersLimitOnFilesIsSeen(t *testing.T) {
 	defer sleeper.Wait()
 	defer sleeper.Process.Kill()
 	output.Read(make([]byte, 1))
-	if got := Thread(sleeper.Process.Pid).maxFileBytes(); got != 5<<10 {
+	if got, _ := Thread(sleeper.Process.Pid).maxFileBytes(); got != 5<<10 {
 		t.Errorf("its limit is taken for %d", got)
 	}
 }

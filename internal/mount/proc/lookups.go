@@ -14,7 +14,7 @@ type Purpose int
 
 // The purposes.
 const (
-	Unknown Purpose = iota // or any other
+	ToAnyEnd Purpose = iota // another, or one that cannot be seen
 	ToCreateExclusively
 	ToCreateOrOpen // for writing
 	ToUnlink
@@ -24,7 +24,7 @@ const (
 // lookUpHelpers are the kernel's functions that can lie between a system call and the look-up of its last name, in any version.
 var lookUpHelpers = []string{"lookup_one_qstr", "__lookup_hash", "start_dirop", "start_removing", "start_renaming"}
 
-// PurposeOf is for a look-up of the name that waits for our answer. It is Unknown for a name that the kernel has
+// PurposeOf is for a look-up of the name that waits for our answer. It is ToAnyEnd for a name that the kernel has
 // already, for a step along a path, and for the look-up of another filesystem, such as an overlay.
 // For ToBeReplaced it also returns the last name of the rename's source.
 func (c *Caller) PurposeOf(name string) (_ Purpose, source string) {
@@ -54,7 +54,7 @@ func (c *Caller) PurposeOf(name string) (_ Purpose, source string) {
 			return ToBeReplaced, source
 		}
 	}
-	return Unknown, ""
+	return ToAnyEnd, ""
 }
 
 // RenamesWithin is for a check of a name that the kernel has. If that is the source of a plain rename within its directory, it returns the target.

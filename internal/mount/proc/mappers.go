@@ -30,7 +30,7 @@ type storerSearch struct {
 	unread map[Thread]bool
 }
 
-// Of returns those that a search found which began after this call. It includes the processes whose maps it could not wait for.
+// Of returns those that a search found which began after this call. It includes the processes whose maps it could not read, unless they are hidden.
 func (s *Storers) Of(file File) (processes []Thread) {
 	s.mu.Lock()
 	if s.next == nil {
@@ -57,7 +57,7 @@ func (s *Storers) Of(file File) (processes []Thread) {
 // run goes on for as long as its workers get on. Each that is stuck is replaced.
 func (s *Storers) run(search *storerSearch) {
 	const workers = 4
-	all := userProcesses()
+	all := UserProcesses()
 	for _, process := range all {
 		search.unread[process] = true
 	}
@@ -66,9 +66,11 @@ func (s *Storers) run(search *storerSearch) {
 	work := func() {
 		for i := taken.Add(1) - 1; i < int64(len(all)); i = taken.Add(1) - 1 {
 			if _, stuck := s.stuck.LoadOrStore(all[i], nil); !stuck {
-				maps := all[i].writableMaps()
+				maps, known := all[i].writableMaps()
 				s.stuck.Delete(all[i])
-				search.note(all[i], maps)
+				if known || all[i].IsHidden() {
+					search.note(all[i], maps)
+				}
 			}
 			if finished.Add(1) == int64(len(all)) {
 				close(done)
@@ -90,10 +92,10 @@ func (s *Storers) run(search *storerSearch) {
 	}
 }
 
-// userProcesses leaves out the kernel's threads, which are most of a machine's.
-func userProcesses() []Thread {
+// UserProcesses returns the first thread of each process but the kernel's own, which are most of a machine's.
+func UserProcesses() []Thread {
 	const kthreadd Thread = 2
-	all, kernels := Leaders(), map[Thread]bool{}
+	all, kernels := leaders(), map[Thread]bool{}
 	if InFirstNamespace() {
 		for _, child := range kthreadd.children() { // a helper program that the kernel has started is among them, and has no mount's files
 			kernels[child] = true
@@ -132,11 +134,22 @@ func (t Thread) openMaps() (int, error) {
 	return unix.Open("/proc/"+strconv.Itoa(int(t))+"/maps", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 }
 
-// writableMaps returns the shared ones. Where it can ask for just those, that takes a tenth of the time.
-func (t Thread) writableMaps() (maps []sharedMap) {
+// writableMaps returns the shared ones.
+func (t Thread) writableMaps() (maps []sharedMap, known bool) {
+	found := t.askLiving(func(living Thread) Answer {
+		if maps, known = living.ownWritableMaps(); !known {
+			return Unknown
+		}
+		return No
+	})
+	return maps, found != Unknown
+}
+
+// ownWritableMaps asks for just those where it can, which takes a tenth of the time.
+func (t Thread) ownWritableMaps() (maps []sharedMap, known bool) {
 	fd, err := t.openMaps()
 	if err != nil {
-		return nil
+		return nil, false
 	}
 	defer unix.Close(fd)
 	for address := uint64(0); ; {
@@ -144,37 +157,38 @@ func (t Thread) writableMaps() (maps []sharedMap) {
 		case 0:
 			maps, address = append(maps, sharedMap{File{unix.Mkdev(q.major, q.minor), q.inode}, q.from, q.to, q.offset}), q.to
 		case unix.ENOENT, unix.ESRCH:
-			return maps
+			return maps, errno == unix.ENOENT
 		default:
 			var lines strings.Builder
-			for line := range strings.Lines(string(t.read("maps"))) {
+			all := string(t.read("maps"))
+			for line := range strings.Lines(all) {
 				if _, rest, _ := strings.Cut(line, " "); len(rest) > 3 && rest[1] == 'w' {
 					lines.WriteString(line)
 				}
 			}
-			return parseSharedMaps([]byte(lines.String()))
+			return mapTable{text: lines.String()}.shared(), all != ""
 		}
 	}
 }
 
-// ReadsIntoPrivateMemory reports whether the call is seen to be a read with no buffer in a shared map. Its cost does not grow with the number of maps.
-func (t Thread) ReadsIntoPrivateMemory(call Call) bool {
-	buffers := t.readBuffers(call)
-	return buffers != nil && t.unlessDeadlocked(func() []byte {
+// arePrivate reports whether the buffers are seen to lie outside of shared maps. Its cost does not grow with the number of maps.
+func (t Thread) arePrivate(buffers []struct{ Address, Length uint64 }) bool {
+	private, _ := unlessLocked(t, func() bool {
 		fd, err := t.openMaps()
 		if err != nil {
-			return nil
+			return false
 		}
 		defer unix.Close(fd)
 		for _, b := range buffers {
 			for at := b.Address; at-b.Address < b.Length; {
 				q, errno := queryMap(fd, at, 0)
 				if errno != 0 || q.mode&queryShared != 0 {
-					return nil
+					return false
 				}
 				at = q.to
 			}
 		}
-		return []byte{}
-	}) != nil
+		return true
+	})
+	return private
 }

@@ -31,7 +31,8 @@ func TestStorersAreThoseWithAWritableSharedMap(t *testing.T) {
 		defer unix.Munmap(mapped)
 		device, inode, _ := Identify(f.Name())
 		self := Thread(os.Getpid())
-		if has := slices.ContainsFunc(self.writableMaps(), func(m sharedMap) bool { return m.Inode == inode }); has != c.want {
+		maps, _ := self.writableMaps()
+		if has := slices.ContainsFunc(maps, func(m sharedMap) bool { return m.Inode == inode }); has != c.want {
 			t.Errorf("%s: listed is %v", name, has)
 		}
 		if c.want && !slices.Contains(storers.Of(File{device, inode}), self) {

@@ -96,16 +96,20 @@ func (m *Mounts) tables() (tables []mountTable) {
 		m.namespaces, m.since = map[string]string{}, time.Now()
 	}
 	seen := map[string]bool{"": true}
-	for _, pid := range append([]string{"self"}, processes()...) {
-		if namespace, known := m.namespaces[pid]; known && seen[namespace] {
-			continue
+	look := func(process, through string) Answer {
+		namespace := namespaceOf(through)
+		if m.namespaces[process] = namespace; !seen[namespace] {
+			if text, err := os.ReadFile("/proc/" + through + "/mountinfo"); err == nil {
+				tables, seen[namespace] = append(tables, mountTable{through, string(text)}), namespaceOf(through) == namespace
+			}
 		}
-		namespace := namespaceOf(pid)
-		if m.namespaces[pid] = namespace; seen[namespace] {
-			continue
-		}
-		if text, err := os.ReadFile("/proc/" + pid + "/mountinfo"); err == nil {
-			tables, seen[namespace] = append(tables, mountTable{pid, string(text)}), namespaceOf(pid) == namespace
+		return answer(namespace != "" && seen[namespace])
+	}
+	look("self", "self")
+	for _, process := range leaders() {
+		name := strconv.Itoa(int(process))
+		if namespace, known := m.namespaces[name]; !known || !seen[namespace] {
+			process.askLiving(func(living Thread) Answer { return look(name, strconv.Itoa(int(living))) })
 		}
 	}
 	return tables
@@ -130,13 +134,17 @@ func namespaceOf(pid string) string {
 func processes() []string { return namesIn("/proc") }
 
 func namesIn(path string) []string {
+	names, _ := listNames(path)
+	return names
+}
+
+func listNames(path string) ([]string, error) {
 	dir, err := os.Open(path)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer dir.Close()
-	names, _ := dir.Readdirnames(0)
-	return names
+	return dir.Readdirnames(0)
 }
 
 // FollowsLinksOn reports whether the thread is seen to have mounts of the device, and none with nosymfollow.

@@ -2,10 +2,10 @@ package proc
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,8 +23,9 @@ func Find(pid uint32) Process {
 }
 
 // statField counts from the one after the name, which may have spaces. It returns 0 if there is none to be seen.
-func (t Thread) statField(index int) uint64 {
-	text := t.read("stat")
+func (t Thread) statField(index int) uint64 { return fieldOfStat(t.read("stat"), index) }
+
+func fieldOfStat(text []byte, index int) uint64 {
 	fields := bytes.Fields(text[bytes.LastIndexByte(text, ')')+1:])
 	if len(fields) <= index {
 		return 0
@@ -33,23 +34,21 @@ func (t Thread) statField(index int) uint64 {
 	return value
 }
 
-// Alive is true of a process that cannot be seen.
-func (p Process) Alive() bool { return Find(p.PID) == p }
+// Alive is true of a process that cannot be seen, and false of a zombie.
+func (p Process) Alive() bool { return Find(p.PID) == p && !isLastZombie(Thread(p.PID).read("status")) }
 
-// HasOpen reports whether the process has a descriptor on the file. That is unknown if a security module hides it.
-func (p Process) HasOpen(device, inode uint64) (has, known bool) {
-	dir := fmt.Sprintf("/proc/%d/fd/", p.PID)
-	descriptors, err := os.ReadDir(dir)
-	for _, descriptor := range descriptors {
-		number, _ := strconv.Atoi(descriptor.Name())
-		switch d, err := describe(int(p.PID), number); {
-		case errors.Is(err, os.ErrPermission):
-			return false, false
-		case err == nil && d.MayBeOf(File{device, inode}):
-			return true, true
-		}
+// HasOpen says whether the process has a descriptor on the file.
+func (p Process) HasOpen(file File) Answer {
+	return p.HasDescriptor(func(d Descriptor) bool { return d.MayBeOf(file) })
+}
+
+// HasMapped says whether it has a map of the file, shared or private. That keeps an open file as a descriptor does.
+func (p Process) HasMapped(file File) Answer {
+	table, err := Thread(p.PID).maps()
+	if err != nil {
+		return Unknown
 	}
-	return false, !errors.Is(err, os.ErrPermission)
+	return answer(strings.Contains(table.text, fmt.Sprintf(" %02x:%02x %d ", unix.Major(file.Device), unix.Minor(file.Device), file.Inode)))
 }
 
 // Identify returns the numbers of a file without asking its filesystem, which may be dead or paused.

@@ -40,8 +40,11 @@ func (ps *Programs) Of(c *Caller) *Program {
 
 // hasMemory reads an address that nobody can map. That fails while the memory exists, and gives no bytes once it has gone.
 func (p *Program) hasMemory() bool {
-	_, err := p.memory.ReadAt(make([]byte, 1), 1<<62)
-	return errors.Is(err, unix.EIO)
+	has, locked := unlessLocked(p.process, func() bool {
+		_, err := p.memory.ReadAt(make([]byte, 1), 1<<62)
+		return errors.Is(err, unix.EIO)
+	})
+	return has || locked != nil
 }
 
 // IsSame reports whether both are one program that has not ended.

@@ -61,11 +61,11 @@ func (c Call) Seeks() bool {
 func (t Thread) HasLeftPages() bool {
 	turns := t.read("schedstat")
 	stack := Stack(t.read("stack"))
-	return turns == nil || stack.has("+0x") && !stack.takesPages() && !stack.has(" fuse_do_getattr") && !t.IsRunnable() && string(t.read("schedstat")) == string(turns)
+	return t.HasEnded() || stack.has("+0x") && !stack.TakesPages() && !stack.has(" fuse_do_getattr") && !t.IsRunnable() && string(t.read("schedstat")) == string(turns)
 }
 
-// takesPages reports whether the thread is in a read or a splice from the page cache, and past the GETATTR with which that may begin.
-func (s Stack) takesPages() bool {
+// TakesPages reports whether the thread is in a read or a splice from the page cache, and past the GETATTR with which that may begin.
+func (s Stack) TakesPages() bool {
 	return s.has(" filemap_read+") || s.has(" filemap_get_pages") || s.has(" filemap_splice_read") || s.has("generic_file_buffered_read")
 }
 
@@ -81,7 +81,7 @@ func (t Thread) MayReadPagesOf(call Call, inode uint64) bool {
 // AwaitsNextPage reports whether a thread that sleeps in a read of pages has copied all that it had in hand.
 func (t Thread) AwaitsNextPage() bool {
 	stack := Stack(t.read("stack"))
-	return stack.takesPages() && !stack.has("_fault") && (t.AwaitsPage() || stack.has("request_wait_answer") || t.AwaitsAnswer())
+	return stack.TakesPages() && !stack.has("_fault") && (t.AwaitsPage() || stack.has("request_wait_answer") || t.AwaitsAnswer())
 }
 
 // PossibleReaders returns the threads of the machine that may be in a read of the file: those that are not idle, and may have it open.
@@ -89,10 +89,10 @@ func PossibleReaders(file File) (threads []Thread) {
 	var mu sync.Mutex
 	var all errgroup.Group
 	all.SetLimit(runtime.GOMAXPROCS(0))
-	for _, process := range Leaders() {
+	for _, process := range leaders() {
 		all.Go(func() error {
 			busy := slices.DeleteFunc(threadsOf(strconv.Itoa(int(process))), Thread.sleepsIdly)
-			if len(busy) > 0 && int(process) != os.Getpid() && busy[0].mayRead(file) {
+			if len(busy) > 0 && int(process) != os.Getpid() && process.askLiving(func(t Thread) Answer { return t.mayRead(file) }) != No {
 				mu.Lock()
 				defer mu.Unlock()
 				threads = append(threads, busy...)
@@ -129,12 +129,15 @@ func (t Thread) children() (children []Thread) {
 }
 
 // mayRead goes by the thread's descriptors. A ring can have the file under none, as can the kernel's NFS server.
-func (t Thread) mayRead(file File) bool {
-	names := namesIn(t.path("fd"))
-	return strings.HasPrefix(glance(t.path("comm")), "nfsd") || len(t.ringsAmong(names)) > 0 || slices.ContainsFunc(names, func(name string) bool {
+func (t Thread) mayRead(file File) Answer {
+	names, err := listNames(t.path("fd"))
+	if err != nil {
+		return Unknown
+	}
+	return answer(strings.HasPrefix(glance(t.path("comm")), "nfsd") || len(t.ringsAmong(names)) > 0 || slices.ContainsFunc(names, func(name string) bool {
 		_, inode, err := Identify(t.path("fd/" + name))
 		return err == nil && inode == file.Inode || errors.Is(err, os.ErrPermission) // an overlay shows another device
-	})
+	}))
 }
 
 func (t Thread) sleepsIdly() bool {
@@ -171,7 +174,7 @@ func AwaitPageReaders(ctx context.Context, threads []Thread) (asleep []Thread, _
 			turns := t.read("schedstat")
 			stack := Stack(t.read("stack"))
 			if !t.IsRunnable() && string(t.read("schedstat")) == string(turns) {
-				if stack.takesPages() {
+				if stack.TakesPages() {
 					asleep = append(asleep, t)
 				}
 				return true
@@ -186,7 +189,7 @@ func AwaitPageReaders(ctx context.Context, threads []Thread) (asleep []Thread, _
 			return w.timer.hasFired() || ran-w.ran > time.Second
 		}
 		stack := Stack(t.read("stack"))
-		return stack.has("+0x") && !stack.takesPages() && t.hasRun() == w.ran
+		return stack.has("+0x") && !stack.TakesPages() && t.hasRun() == w.ran
 	}
 	threads = slices.Clone(threads)
 	for pause := firstPause; ; pause = min(2*pause, lastPause) {
@@ -202,33 +205,37 @@ func AwaitPageReaders(ctx context.Context, threads []Thread) (asleep []Thread, _
 // ringEntriesAt is the offset at which a process maps the submissions of an io_uring.
 const ringEntriesAt = 0x10000000
 
-// ringMemory returns the start of that part of the ring which has the descriptor, or nil if it is not to be seen.
-func (t Thread) ringMemory(descriptor uint32, offset, most uint64) []byte {
-	inode := field(t.fdinfo(descriptor), "ino")
-	for line := range strings.Lines(string(t.unlessDeadlocked(func() []byte { return t.read("maps") }))) {
+// mappedEntries returns the submission entries of each ring that the process has mapped, by its inode. Older kernels let no other process read those.
+func (t Thread) mappedEntries() map[string][]byte {
+	const mostEntries = 1 << 16
+	rings := map[string][]byte{}
+	table, _ := t.maps()
+	for line := range strings.Lines(table.text) {
 		var from, to, at uint64
-		var permissions, device, number string
+		var permissions, device, inode string
 		if !strings.Contains(line, "[io_uring]") {
 			continue
 		}
-		fmt.Sscanf(line, "%x-%x %s %x %s %s", &from, &to, &permissions, &at, &device, &number)
-		if memory := make([]byte, min(to-from, most)); at == offset && number == inode && t.readMemory(from, memory) {
-			return memory
+		if fmt.Sscanf(line, "%x-%x %s %x %s %s", &from, &to, &permissions, &at, &device, &inode); at != ringEntriesAt {
+			continue
+		}
+		if memory := make([]byte, min(to-from, mostEntries*ringEntryBytes)); t.readMemory(from, memory) {
+			rings[inode] = memory
 		}
 	}
-	return nil
+	return rings
 }
 
 // mostSubmittedBuffers is for a thread that is submitting to a ring. No program may reuse an entry until that is done.
 func (t Thread) mostSubmittedBuffers(call Call) (buffers int) {
-	const registeredRing, entryBytes, lengthAt, mostEntries = 1 << 4, 64, 24, 1 << 16
+	const registeredRing, lengthAt = 1 << 4, 24
 	const opReadv, opReadvFixed = 1, 60
-	entries := t.ringMemory(uint32(call.Args[0]), ringEntriesAt, mostEntries*entryBytes)
+	entries := t.mappedEntries()[field(t.fdinfo(uint32(call.Args[0])), "ino")]
 	if entries == nil || call.Args[3]&registeredRing != 0 {
 		return mostBuffers
 	}
 	buffers = 1
-	for entry := range slices.Chunk(entries, entryBytes) {
+	for entry := range slices.Chunk(entries, ringEntryBytes) {
 		if entry[0] == opReadv || entry[0] == opReadvFixed {
 			buffers = max(buffers, int(min(binary.NativeEndian.Uint32(entry[lengthAt:]), mostBuffers)))
 		}

@@ -2,6 +2,7 @@ package proc
 
 import (
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -14,6 +15,10 @@ type WriteRequest struct {
 	VectoredWrite
 	// ToAnyFile marks one to a file that is registered with its ring. /proc does not say which inode that is.
 	ToAnyFile bool
+	// IsCertain marks the only request that the caller is waiting in.
+	IsCertain bool
+	// Vectored is how many buffers a ring's entry says that its vector has. A program may use that memory again as soon as it has submitted.
+	Vectored int
 }
 
 // noOffset is that of a request which goes by its open file's.
@@ -32,50 +37,42 @@ func (c *Caller) WriteRequests(rings *HeldRings, file File, offset uint64, appen
 		return ofFile[descriptor]
 	}
 	mayBegin := func(at uint64) bool { return appends || at == offset || at == noOffset }
-	address, count := uint64(uint32(call.Args[1])), uint64(uint32(call.Args[2]))
+	inRegisters := func(word int) []WriteRequest {
+		descriptor, address, count := uint32(call.Args[0]), uint64(uint32(call.Args[1])), uint64(uint32(call.Args[2]))
+		return []WriteRequest{{VectoredWrite: t.writeOf(descriptor, address, count, word), IsCertain: isOfFile(descriptor)}}
+	}
 	switch {
 	case call.is386(sysWrite386, sysPwrite386):
-		return []WriteRequest{{VectoredWrite: t.request(address, count, 0)}}
+		return inRegisters(0)
 	case call.is386(sysWritev386, sysPwritev386, sysPwritev2386):
-		return []WriteRequest{{VectoredWrite: t.request(address, count, 4)}}
+		return inRegisters(4)
 	case call.Number == unix.SYS_IO_SUBMIT || call.is386(sysIOSubmit386):
-		writes, _ := t.submitted(call, aioPwrite, aioPwritev)
+		writes, all := t.submitted(call, aioPwrite, aioPwritev)
 		for _, w := range writes {
 			if mayBegin(w.Offset) && isOfFile(w.Descriptor) {
-				requests = append(requests, WriteRequest{VectoredWrite: t.request(w.Address, w.Count, map[uint16]int{aioPwritev: call.wordBytes()}[w.Opcode])})
+				write := t.writeOf(w.Descriptor, w.Address, w.Count, map[uint16]int{aioPwritev: call.wordBytes()}[w.Opcode])
+				requests = append(requests, WriteRequest{VectoredWrite: write, IsCertain: all && len(writes) == 1})
 			}
 		}
 	case rings != nil:
 		const registeredFile = 1 // IOSQE_FIXED_FILE
-		order := binary.NativeEndian
-		for entry := range slices.Chunk(rings.entries(), ringEntryBytes) {
+		order, entries := binary.NativeEndian, rings.entries()
+		if len(entries) == 0 { // a ring needs no descriptor
+			entries = slices.Concat(slices.Collect(maps.Values(t.mappedEntries()))...)
+		}
+		for entry := range slices.Chunk(entries, ringEntryBytes) {
 			word, writes := ringWrites[entry[0]]
-			registered := entry[1]&registeredFile != 0
-			if writes && mayBegin(order.Uint64(entry[8:])) && (registered || isOfFile(order.Uint32(entry[4:]))) {
-				requests = append(requests, WriteRequest{t.request(order.Uint64(entry[16:]), uint64(order.Uint32(entry[24:])), word), registered})
+			registered, descriptor, count := entry[1]&registeredFile != 0, order.Uint32(entry[4:]), order.Uint32(entry[24:])
+			if writes && mayBegin(order.Uint64(entry[8:])) && (registered || isOfFile(descriptor)) {
+				request := WriteRequest{VectoredWrite: t.writeOf(descriptor, order.Uint64(entry[16:]), uint64(count), word), ToAnyFile: registered}
+				if word != 0 {
+					request.Vectored = int(count)
+				}
+				requests = append(requests, request)
 			}
 		}
 	}
 	return requests
-}
-
-// request is for count bytes at the address if word is 0, and otherwise for a vector of count buffers, each described by two words of that many bytes.
-// It has no buffers if the vector cannot be read.
-func (t Thread) request(address, count uint64, word int) VectoredWrite {
-	const maxBuffers = 1024 // the kernel's own limit
-	switch word {
-	case 0:
-		return t.writeOfBuffer(address, count)
-	case 8:
-		return t.writeOfVector(address, count)
-	}
-	w := VectoredWrite{thread: t}
-	if vector := make([]byte, 2*word*int(min(count, maxBuffers))); t.readMemory(address, vector) {
-		for buffer := range slices.Chunk(vector, 2*word) {
-			w.buffers = append(w.buffers, struct{ Address, Length uint64 }{wordIn(buffer[:word]), wordIn(buffer[word:])})
-		}
-	}
-	return w
 }
 
 // wordIn decodes one of 4 or 8 bytes.
@@ -96,15 +93,14 @@ func (c Call) wordBytes() int {
 
 const ringEntryBytes = 64
 
-// ringWrites has the word, as for request, of IORING_OP_WRITEV, WRITE_FIXED, WRITE and WRITEV_FIXED.
+// ringWrites has the word, as for writeOf, of IORING_OP_WRITEV, WRITE_FIXED, WRITE and WRITEV_FIXED.
 var ringWrites = map[byte]int{2: 8, 5: 0, 23: 0, 61: 8}
 
 // entries returns the submission entries of the rings. It maps them itself, since older kernels let no other process read a ring's map.
 func (h *HeldRings) entries() (entries []byte) {
-	const entriesOffset = 0x10000000 // IORING_OFF_SQES
 	for _, ring := range h.files {
 		mask, _ := strconv.ParseUint(field([]byte(ownInfo(ring)), "SqMask"), 0, 32) // or else the first entry
-		if mapped, err := unix.Mmap(int(ring.Fd()), entriesOffset, int(mask+1)*ringEntryBytes, unix.PROT_READ, unix.MAP_SHARED); err == nil {
+		if mapped, err := unix.Mmap(int(ring.Fd()), ringEntriesAt, int(mask+1)*ringEntryBytes, unix.PROT_READ, unix.MAP_SHARED); err == nil {
 			entries = append(entries, mapped...)
 			_ = unix.Munmap(mapped) // it has just been mapped
 		}

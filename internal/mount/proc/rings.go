@@ -3,6 +3,7 @@ package proc
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -53,22 +54,28 @@ func waitingPolls(info string) (polls uint32) {
 type HeldRings struct {
 	mu    sync.Mutex
 	files []*os.File
+	// posted has, by inode, how many results each ring had posted when it was taken, if that was shown. It outlasts Close.
+	posted map[string]uint32
 }
 
 // HoldBusyRings returns those that have a request outstanding. They keep their requests and files alive, so they must soon be closed.
 func (t Thread) HoldBusyRings() *HeldRings {
-	held := &HeldRings{}
+	held := &HeldRings{posted: map[string]uint32{}}
 	for _, name := range t.ringsAmong(namesIn(t.path("fd"))) {
 		number, _ := strconv.Atoi(name)
-		fd, err := Descriptor{pid: int(t), number: number}.Copy()
+		fd, err := Descriptor{holder: t, number: number}.Copy()
 		if err != nil {
 			held.Close()
 			break
 		}
-		if ring := os.NewFile(uintptr(fd), "io_uring"); ringMayRead(func() string { return ownInfo(ring) }) {
-			held.files = append(held.files, ring)
-		} else {
+		ring, info := os.NewFile(uintptr(fd), "io_uring"), ""
+		if !ringMayRead(func() string { info = ownInfo(ring); return info }) {
 			ring.Close()
+			continue
+		}
+		held.files = append(held.files, ring)
+		if posted, err := strconv.ParseUint(field([]byte(info), "CqTail"), 10, 32); err == nil {
+			held.posted[field([]byte(info), "ino")] = uint32(posted)
 		}
 	}
 	return held
@@ -92,6 +99,34 @@ func (h *HeldRings) AreReaped() bool {
 		}
 	}
 	return len(h.files) > 0
+}
+
+// HavePostedSince says whether one of the rings has posted a result between an earlier hold and this one.
+func (h *HeldRings) HavePostedSince(earlier *HeldRings) Answer {
+	found := Unknown
+	for ring, before := range earlier.posted {
+		if now, held := h.posted[ring]; held && now != before {
+			return Yes
+		} else if held {
+			found = No
+		}
+	}
+	return found
+}
+
+// HaveGivenResult reports whether the process has taken a result that was posted after they were held.
+func (h *HeldRings) HaveGivenResult() bool {
+	if h == nil {
+		return false
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(h.files, func(ring *os.File) bool {
+		info := []byte(ownInfo(ring))
+		taken, err := strconv.ParseUint(field(info, "CqHead"), 10, 32)
+		posted, known := h.posted[field(info, "ino")]
+		return err == nil && known && int32(uint32(taken)-posted) > 0
+	})
 }
 
 // Close may be called again, and on nil.

@@ -37,6 +37,7 @@ type Sources struct {
 	// Such a read outlasts its call, and may outlast its descriptor.
 	MayUseAIO, UsesAIO bool
 
+	unknown bool // its threads end faster than they can be asked
 	descriptors
 	rings      []string
 	threads    int
@@ -49,7 +50,14 @@ type Sources struct {
 func (r *Reader) Look() Sources {
 	const pause = 2 * time.Millisecond
 	found := make(chan Sources, 1)
-	go func() { found <- r.look() }()
+	go func() {
+		var s Sources
+		s.unknown = Unknown == r.Process.askLiving(func(living Thread) Answer {
+			s = (&Reader{living, r.Device, r.Spares}).look()
+			return No
+		})
+		found <- s
+	}()
 	for {
 		select {
 		case s := <-found:
@@ -181,35 +189,43 @@ func glance(path string) string {
 
 // Any reports whether the process has the means to make a read that pins memory.
 func (s Sources) Any() bool {
-	return s.direct || s.foreign || len(s.rings) > 0 || s.UsesAIO || s.submitting || len(s.reading) > 0
+	return s.unknown || s.direct || s.foreign || len(s.rings) > 0 || s.UsesAIO || s.submitting || len(s.reading) > 0
 }
 
 func (s Sources) mayBeReadUnseen() bool {
-	return s.ringIsBusy || s.submitting || s.UsesAIO || s.direct && len(s.rings) > 0
+	return s.unknown || s.ringIsBusy || s.submitting || s.UsesAIO || s.direct && len(s.rings) > 0
 }
 
 // WaitsForItsReads reports whether the process can make no other call while one of its reads is under way.
-func (s Sources) WaitsForItsReads() bool { return s.threads == 1 && len(s.rings) == 0 && !s.UsesAIO }
+func (s Sources) WaitsForItsReads() bool {
+	return !s.unknown && s.threads == 1 && len(s.rings) == 0 && !s.UsesAIO
+}
 
 // MayBeRead reports whether such a read may be under way.
 func (s Sources) MayBeRead() bool { return s.mayBeReadUnseen() || len(s.reading) > 0 }
 
 // MayBeReadInto is MayBeRead for some of the process's maps. It takes their lock.
 func (s Sources) MayBeReadInto(ms Maps) bool {
-	if s.mayBeReadUnseen() && (len(s.rings) > 0 || ms.process.HasRings()) {
+	if s.mayBeReadUnseen() && (s.unknown || len(s.rings) > 0 || ms.process.HasRings() != No) {
 		return true
 	}
 	return slices.ContainsFunc(s.reading, func(t Thread) bool {
 		call, running, _ := t.BlockedIn()
-		buffers := t.readBuffers(call)
+		buffers, _ := t.readBuffers(call)
 		return running || call.IsRead() && buffers == nil || slices.ContainsFunc(buffers, func(b struct{ Address, Length uint64 }) bool {
 			return slices.ContainsFunc(ms.ranges, func(m sharedMap) bool { return b.Address < m.to && m.from < b.Address+b.Length })
 		})
 	})
 }
 
-// HasAIO reports whether the thread's process has set up Linux AIO. It takes the lock of its maps.
-func (t Thread) HasAIO() bool { return bytes.Contains(t.read("maps"), []byte("/[aio]")) }
+// HasAIO says whether the thread's process has set up Linux AIO. It waits for the lock of its maps.
+func (t Thread) HasAIO() Answer {
+	table, err := t.awaitMaps()
+	if err != nil {
+		return Unknown
+	}
+	return answer(strings.Contains(table.text, "/[aio]"))
+}
 
 // IsRead reports whether the call is read(2), or one like it that blocks.
 func (c Call) IsRead() bool {

@@ -2,20 +2,12 @@ package proc
 
 import (
 	"bytes"
-	"errors"
-	"os"
 	"slices"
-	"sync"
-
-	"golang.org/x/sys/unix"
 )
 
 // A Stack names the kernel's functions that a thread sleeps in. It tells apart requests that one system call makes for different ends.
 // Every method is false of one that could not be read.
 type Stack []byte
-
-// ShowsStacks is false of a kernel that was built without them.
-var ShowsStacks = sync.OnceValue(func() bool { return Stack(Thread(unix.Getpid()).read("stack")).has("+0x") })
 
 func (s Stack) has(text string) bool { return bytes.Contains(s, []byte(text)) }
 
@@ -50,11 +42,11 @@ func (t Thread) isOutside(functions ...string) bool {
 	// The stack of a thread that runs can come out in part. This one is off its processor first, and gets no other turn until after.
 	turns := t.read("schedstat")
 	_, running, _ := t.BlockedIn()
-	text, err := os.ReadFile(t.path("stack"))
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, unix.ESRCH) {
-		return true
+	stack := Stack(t.read("stack"))
+	if !stack.has("+0x") {
+		return t.HasEnded()
 	}
-	return !running && Stack(text).has("+0x") && !slices.ContainsFunc(functions, Stack(text).has) && bytes.Equal(t.read("schedstat"), turns)
+	return !running && !slices.ContainsFunc(functions, stack.has) && bytes.Equal(t.read("schedstat"), turns)
 }
 
 // ChecksPermission reports whether a request for attributes needs only the mode and the owners.
@@ -68,6 +60,9 @@ func (s Stack) MayUseName() bool { return s.MayStep() || s.has(" lookup_one") }
 
 // MayStep is Steps, or true if the stack does not reach the start of its call, as that of a thread which a signal has woken may not.
 func (s Stack) MayStep() bool { return s.Steps() || !s.has("syscall") && !s.has(" ret_from_fork") }
+
+// WritesThroughOverlay reports whether a write is an overlay's, of the very bytes that its caller has given.
+func (s Stack) WritesThroughOverlay() bool { return s.has(" ovl_write_iter") }
 
 // IsOverlays reports whether a request is made for an overlay filesystem.
 func (s Stack) IsOverlays() bool { return s.has(" ovl_") }
