@@ -154,6 +154,8 @@ type Attr struct {
 	Turns    schema.Turns
 	// Reserved is how many unwritten bytes have room set aside.
 	Reserved uint64
+	// MayLackBytes says that the file is being written, or is incomplete. Level 1 leaves it false, which only forgoes the check of mount/name_copies.go.
+	MayLackBytes bool
 }
 
 // IsDir reports whether the inode is a directory.
@@ -288,6 +290,8 @@ type RenameRequest struct {
 	Believed paddock.Inode // at ToName, as in RemoveRequest
 	// Source, unless it is zero, is what FromName must lead to. Anything else there gives ESTALE.
 	Source paddock.Inode
+	// AsReplacement has a rename of a name to itself, which changes nothing, fail if the file is too incomplete to replace another. Level 1 ignores it.
+	AsReplacement bool
 }
 
 // Affected lists the inodes that lost or changed a name.

@@ -175,8 +175,8 @@ func (z *AllocateRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o, err = z.Inode.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Inode")
@@ -220,6 +220,7 @@ func (z *Attr) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Reserved)
+	o = msgp.AppendBool(o, z.MayLackBytes)
 	return
 }
 
@@ -448,6 +449,14 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MayLackBytes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayLackBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -462,7 +471,7 @@ func (z *Attr) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attr) Msgsize() (s int) {
-	s = 3 + z.Inode.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Target) + msgp.Uint64Size + z.Writer.Msgsize() + msgp.StringPrefixSize + len(z.ACL) + msgp.StringPrefixSize + len(z.DefaultACL) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + z.Parent.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + z.Turns.Msgsize() + msgp.Uint64Size
+	s = 3 + z.Inode.Msgsize() + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Target) + msgp.Uint64Size + z.Writer.Msgsize() + msgp.StringPrefixSize + len(z.ACL) + msgp.StringPrefixSize + len(z.DefaultACL) + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + z.Parent.Msgsize() + msgp.StringPrefixSize + len(z.Name) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + z.Turns.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -2322,8 +2331,8 @@ func (z *RemoveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Change")
@@ -2352,6 +2361,7 @@ func (z *RenameRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Source")
 		return
 	}
+	o = msgp.AppendBool(o, z.AsReplacement)
 	return
 }
 
@@ -2428,6 +2438,14 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AsReplacement, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AsReplacement")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2442,7 +2460,7 @@ func (z *RenameRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *RenameRequest) Msgsize() (s int) {
-	s = 1 + z.Change.Msgsize() + z.FromDir.Msgsize() + msgp.StringPrefixSize + len(z.FromName) + z.ToDir.Msgsize() + msgp.StringPrefixSize + len(z.ToName) + msgp.Uint32Size + z.Believed.Msgsize() + z.Source.Msgsize()
+	s = 1 + z.Change.Msgsize() + z.FromDir.Msgsize() + msgp.StringPrefixSize + len(z.FromName) + z.ToDir.Msgsize() + msgp.StringPrefixSize + len(z.ToName) + msgp.Uint32Size + z.Believed.Msgsize() + z.Source.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -8,6 +8,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
@@ -44,6 +45,20 @@ func (c *Client) NoteMove(ctx context.Context, who Caller, source paddock.Inode,
 	} else if c.refusedMoves.Contains(who.Thread) {
 		c.refusedMoves.Remove(who.Thread)
 	}
+}
+
+// CheckReplacement fails if the file with that name is incomplete, as its rename over another would, or if the servers cannot say.
+func (c *Client) CheckReplacement(ctx context.Context, who Caller, name schema.Link, file paddock.Inode) error {
+	waiting, cancel := c.patiently(ctx)
+	defer cancel()
+	err := c.awaitReports(waiting, file)
+	if err == nil {
+		err = c.Rename(ctx, who, api.RenameRequest{FromDir: name.Dir, FromName: name.Name, ToDir: name.Dir, ToName: name.Name, Source: file, AsReplacement: true})
+	}
+	if errno := paddock.Errno(err); errno != syscall.EIO && errno != syscall.ENOSPC {
+		return nil // as when the name has gone
+	}
+	return err
 }
 
 // checkNoCopy fails if the caller's call would begin a copy in the place of its refused move.

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/lab/sim"
 )
 
@@ -122,5 +124,25 @@ func TestAWriteThatAnOutageRefusesFailsItsFile(t *testing.T) {
 		if overwrite(4, "bodytail")(b); !b.replacesWithRetries() {
 			t.Error("the file replaced no other once it had been written again")
 		}
+	})
+}
+
+func TestAMountLearnsWhetherAFileCouldReplaceAnother(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, h, other := b.Context(), b.create("f", os.O_WRONLY), b.Mounts[1].Client()
+		expect := func(when string, mayLackBytes bool, want syscall.Errno) {
+			attr, err := other.GetAttr(ctx, h.Inode())
+			if b.Must(err); attr.MayLackBytes != mayLackBytes {
+				t.Errorf("%s, MayLackBytes is %v", when, attr.MayLackBytes)
+			}
+			b.expectErrno(when+", the check", other.CheckReplacement(ctx, root, schema.Link{Dir: paddock.Root, Name: "f"}, h.Inode()), want)
+		}
+		expect("while its writer lives", true, 0)
+		b.client.Abandon()
+		expect("before the fence", true, syscall.EIO)
+		expect("after it", true, syscall.EIO)
+		b.expectErrno("its first free name", b.Mounts[1].Link("f", "g"), syscall.EIO)
+		b.Must(b.Mounts[1].WriteFile("f", []byte("again")))
+		expect("once it is whole", false, 0)
 	})
 }

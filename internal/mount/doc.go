@@ -54,6 +54,7 @@
 //	name_holds.go       the files that it holds without an open, which must outlast their names
 //	name_twins.go       a rename's target is hidden or given a second node, so that the kernel does not answer from two moments
 //	name_retries.go     the kernel tries a call only twice, so the second try must not end in ESTALE
+//	name_copies.go      a move between two binds is a copy, which must not put an incomplete file in a good one's place
 //	name_links.go       link(2) is not refused unasked, nor because its source has just been replaced
 //
 // # The kernel keeps pages and sizes, and uses them without asking

@@ -56,7 +56,7 @@ func (l *loans) forget() {
 
 // attrLasts returns the timeout for attributes. An NFS server that goes by the mode must be shown another for what has an ACL; see perm_gateway.go.
 func (fs *filesystem) attrLasts(answer *client.Answer) time.Duration {
-	if answer.ACL != "" && fs.leases.stopped.Load() {
+	if answer.MayLackBytes || answer.ACL != "" && fs.leases.stopped.Load() {
 		return 0
 	}
 	return fs.loans.make(answer.AttrLasts)

@@ -181,6 +181,11 @@ func (fs *filesystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 
 // setFileAttr is given the descriptor that the call was made through, if any.
 func (fs *filesystem) setFileAttr(r *request, f *openFile, request api.SetAttrRequest) (api.Attr, error) {
+	if request.Set&api.SetSize != 0 && request.Size == 0 {
+		if err := fs.checkEmptyingForCopy(r, r.inode); err != nil {
+			return api.Attr{}, err
+		}
+	}
 	apply := func() (api.Attr, error) { return fs.client.SetAttr(r.ctx, r.caller, request) }
 	switch {
 	case request.Set&api.SetSize == 0: // earlier stores to a map would later undo the time or the mode

@@ -68,6 +68,7 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return r.end(fs.spareDeparted(&r, at, dir, out))
 	}
 	now := dentry.Sighting{At: at, Name: schema.Link{Dir: r.inode, Name: name}, Inode: answer.Inode, Kind: answer.Mode & syscall.S_IFMT, Target: answer.Target, When: r.ctx.began}
+	now.Doubtful = r.isDoubtfulSource(&answer.Attr)
 	source, refusal := fs.renameSource(&r, now)
 	if refusal != nil {
 		return r.end(refusal)
@@ -238,6 +239,9 @@ func (fs *filesystem) Unlink(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return r.end(errPermitted)
 	}
 	fs.noteAdmitted(&r, unlinked)
+	if err := fs.checkUnlinkForCopy(&r, dentry.Place{Parent: in.NodeId, Name: name}); err != nil {
+		return r.endChange(err)
+	}
 	err := fs.client.Unlink(r.ctx, r.caller, r.inode, name)
 	if err == nil {
 		fs.nodes.PutLink(dentry.HardLink{}, dentry.Place{Parent: in.NodeId, Name: name})

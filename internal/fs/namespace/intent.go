@@ -202,6 +202,11 @@ func (n node) counts(intent schema.Intent) bool {
 		intent.State == schema.Writing && n.EmptiedAt == n.Version
 }
 
+// mayLackBytes needs Intents. It leaves out those whose bytes have been replaced.
+func (n node) mayLackBytes() bool {
+	return slices.ContainsFunc(n.Intents.List, func(intent schema.Intent) bool { return intent.State == schema.Writing || intent.Version == n.Version })
+}
+
 // intents returns a list that the caller may change.
 func (n node) intents() (intents []schema.Intent) {
 	if n.Intents != nil {

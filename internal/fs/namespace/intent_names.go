@@ -114,6 +114,26 @@ func (c *Call) checkComplete(replaces bool, nodes ...node) error {
 	return nil
 }
 
+// checkReplacement fails if the file can replace no other, however often that is tried. It records no refusal, so it needs no permission.
+func (c *Call) checkReplacement(file node) error {
+	if err := c.hearWriters(file); err != nil {
+		return err
+	}
+	for _, intent := range file.brokenIntents() {
+		if intent.Version == file.Version {
+			return refusalFor(intent)
+		}
+	}
+	return nil
+}
+
+func refusalFor(intent schema.Intent) syscall.Errno {
+	if intent.NoRoom {
+		return syscall.ENOSPC
+	}
+	return syscall.EIO
+}
+
 // hearWriters fails unless each other epoch that is writing the file has lived since the call came, or has been fenced.
 // Nothing lists a directory's writers before their fences, so the caller must look for those.
 func (c *Call) hearWriters(file node) error {
@@ -140,10 +160,7 @@ func (c *Call) hearWriters(file node) error {
 func (c *Call) refuse(file node, replaces bool) (errno syscall.Errno, again bool) {
 	intents := file.writingIntents()
 	for _, intent := range file.brokenIntents() {
-		its := syscall.EIO
-		if intent.NoRoom {
-			its = syscall.ENOSPC
-		}
+		its := refusalFor(intent)
 		if intent.Version == file.Version && (replaces || intent.State == schema.Lost) {
 			return its, true
 		}

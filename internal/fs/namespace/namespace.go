@@ -150,7 +150,7 @@ func (n node) attrValue() api.Attr {
 		Inode: n.id, Mode: n.Mode, UID: n.UID, GID: n.GID, Links: uint32(len(n.Links)), Rdev: n.Rdev,
 		Size: n.Size, Allocated: n.Allocated, Reserved: n.Reserved.Unwritten(), Atime: n.Atime, Mtime: n.Mtime, Ctime: n.Ctime,
 		Version: n.Version, Target: n.Target, EmptiedAt: n.EmptiedAt, Writer: n.Writer, ACL: n.ACL, DefaultACL: n.DefaultACL,
-		Withheld: n.Withheld, Turns: n.Turns,
+		Withheld: n.Withheld, Turns: n.Turns, MayLackBytes: n.Intents != nil && n.mayLackBytes(),
 		Mapped: n.Mapped, Torn: n.Torn, LostStores: n.LostStores, HandedOver: n.HandedOver, Serial: n.SoleSerial(),
 	}
 	if n.IsDir() && !n.unlinked() {

@@ -37,6 +37,8 @@ func (c *Call) Rename(r *api.RenameRequest) (*api.Affected, error) {
 		return nil, err
 	case r.Flags == unix.RENAME_NOREPLACE:
 		return nil, syscall.EEXIST
+	case target.id == source.id && r.AsReplacement:
+		return affected(), c.checkReplacement(source)
 	case target.id == source.id:
 		if err := c.checkBelief(to, r.Believed); err != nil {
 			return nil, err

@@ -31,8 +31,8 @@ type trail struct {
 	Source, Latest Sighting
 	// Before is when it was last heard from before it came to the latest name.
 	Before time.Time
-	// File is the latest that found a regular file.
-	File Sighting
+	// File is the latest that found a regular file, and earlierFile the latest that found another.
+	File, earlierFile Sighting
 	// stepped says that a directory's attributes have been asked for since.
 	stepped bool
 	// SteppedAt is when they last were. The kernel picks the name that it is to check after that.
@@ -51,6 +51,18 @@ type Sighting struct {
 	When   time.Time
 	// Unchecked says that it is only what the kernel had. See mount/name_deferred.go.
 	Unchecked bool
+	// Doubtful says that the thread has asked for the attributes of a file that may be incomplete. See mount/name_copies.go.
+	Doubtful bool
+}
+
+// FileBeside returns the later of the last two files that is not to be left out, or nothing.
+func (t trail) FileBeside(leftOut func(Sighting) bool) Sighting {
+	for _, seen := range [...]Sighting{t.File, t.earlierFile} {
+		if !leftOut(seen) {
+			return seen
+		}
+	}
+	return Sighting{}
 }
 
 func NewTrails() Trails {
@@ -101,8 +113,14 @@ func (t Trails) Follow(by proc.Thread, now Sighting) (source Sighting) {
 		source, seen.Before = seen.Latest, seen.Latest.When
 	}
 	if now.Kind == syscall.S_IFREG {
+		for _, before := range [...]*Sighting{&seen.File, &seen.earlierFile} {
+			now.Doubtful = now.Doubtful || before.Doubtful && before.Inode == now.Inode
+		}
+		if seen.File.Inode != now.Inode {
+			seen.earlierFile = seen.File
+		}
 		seen.File = now
 	}
-	t.Threads.Add(by, trail{Source: source, Latest: now, Before: seen.Before, File: seen.File, SteppedAt: seen.SteppedAt})
+	t.Threads.Add(by, trail{Source: source, Latest: now, Before: seen.Before, File: seen.File, earlierFile: seen.earlierFile, SteppedAt: seen.SteppedAt})
 	return source
 }
