@@ -14,6 +14,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/boottime"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
@@ -104,7 +105,7 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	if last != nil {
 		last.succeed(join)
 	}
-	asked := time.Now()
+	asked, from := time.Now(), boottime.Now()
 	reply, err := askToJoin(ctx, router, join)
 	if err != nil {
 		return nil, err
@@ -124,7 +125,7 @@ func Take(ctx context.Context, router *route.Router, request Request) (*Lease, e
 	}
 	l.roundTrip.note(asked)
 	l.noteTime(reply.Time)
-	l.expires.Store(new(asked.Add(reply.Lease)))
+	l.expires.Store(new(from.Add(reply.Lease)))
 	l.space.saidLow = wait.NewBell()
 	l.noteSpace(reply.Room, reply.Cramped)
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
@@ -232,7 +233,7 @@ func (l *Lease) Left() time.Duration {
 	if l.ctx.Err() != nil {
 		return 0
 	}
-	return time.Until(*l.expires.Load())
+	return boottime.Until(*l.expires.Load())
 }
 
 // Partitions returns how many partitions the filesystem has.
@@ -324,11 +325,11 @@ func (l *Lease) keepAlive() {
 // renewAndTell adds the mount's state to a renewal. A refusal ends the wait for an announcement too, since changes would meet the same.
 func (l *Lease) renewAndTell(request api.RenewRequest) (*api.RenewReply, error) {
 	request.Held, request.RoundTrip = l.held.Load(), l.roundTrip.get()
-	asked := time.Now()
+	asked, from := time.Now(), boottime.Now()
 	reply, err := l.renew(request)
 	l.roundTrip.note(asked)
 	if err = l.Notice(err); err == nil {
-		l.expires.Store(new(asked.Add(min(request.Lease, cmp.Or(reply.Lease, request.Lease)))))
+		l.expires.Store(new(from.Add(min(request.Lease, cmp.Or(reply.Lease, request.Lease)))))
 	}
 	if !request.Held && !l.IsAnnounced() {
 		close(l.announced)

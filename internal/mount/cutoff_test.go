@@ -3,7 +3,6 @@ package mount_test
 import (
 	"os"
 	"testing"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -18,13 +17,6 @@ func TestAMountThatGetsNoAnswerDropsItsPages(t *testing.T) {
 	sentFile := open(t, c.Mount(1), "sent", os.O_RDWR)
 	sent, _ := mapShared(t, sentFile) // and never touched, so it only shows what the kernel holds
 	mapped, _ := mapShared(t, open(t, c.Mount(1), "mapped", os.O_RDWR))
-	isHeld := func(pages []byte) bool {
-		var held byte
-		if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&pages[0])), 1, uintptr(unsafe.Pointer(&held))); errno != 0 {
-			t.Fatal(errno)
-		}
-		return held&1 != 0
-	}
 	_, err := unix.Sendfile(int(open(t, "/dev", "null", os.O_WRONLY).Fd()), int(sentFile.Fd()), new(int64), 3)
 	must(t, err)
 	if mapped[0] != 'o' {
@@ -32,6 +24,6 @@ func TestAMountThatGetsNoAnswerDropsItsPages(t *testing.T) {
 	}
 	c.Pause("meta1")
 	defer c.Resume("meta1")
-	clustertest.Eventually(t, "the page that was sent is gone", func() bool { return !isHeld(sent) })
-	clustertest.Eventually(t, "the page that is mapped is gone", func() bool { return !isHeld(mapped) })
+	clustertest.Eventually(t, "the page that was sent is gone", func() bool { return !holdsAny(t, sent) })
+	clustertest.Eventually(t, "the page that is mapped is gone", func() bool { return !holdsAny(t, mapped) })
 }

@@ -62,7 +62,8 @@
 // Package vfs keeps those true, under file delegations. These files serve it:
 //
 //	page_kernel.go      what it does to the kernel
-//	page_guard.go       what package guard must drop, and when, if this process is stopped or killed
+//	page_guard.go       what package guard must drop, and when
+//	page_bound.go       the mount holds no more than that can drop in time
 //	visitors.go         our own threads open a file to drop its pages, stat it to set its size, or take its lock
 //	routes.go           how they get to it without a lock that a program may hold
 //	attempts.go         how such a thread is given up on, if it needs a lock that the request's caller holds

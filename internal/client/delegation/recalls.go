@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/boottime"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -19,7 +20,7 @@ const (
 // then otherwise, since a failed release or a salvage can leave the servers with a delegation that is not known here.
 type watch struct {
 	records map[paddock.Inode]*record
-	// lapses is when the delegations may be revoked, unless a poll is answered. It is zero while the watch pauses.
+	// lapses is when the delegations may be revoked, unless a poll is answered, by package boottime. It is zero while the watch pauses.
 	lapses time.Time
 	busy   wait.Bell
 }
@@ -35,7 +36,7 @@ func (h *Holder) add(r *record) {
 	}
 	w.records[r.file] = r
 	if w.lapses.IsZero() {
-		w.lapses = time.Now().Add(h.goodFor)
+		w.lapses = boottime.Now().Add(h.goodFor)
 		w.busy.Ring()
 	}
 }
@@ -46,7 +47,7 @@ func (h *Holder) watch(p paddock.Partition, w *watch) {
 		case <-w.busy:
 			wait.For(h.epoch, firstPollAfter)
 		case <-time.After(idlePause):
-			h.client.Spawn(func() { h.poll(p, w, time.Now().Add(idlePause)) })
+			h.client.Spawn(func() { h.poll(p, w, boottime.Now().Add(idlePause)) })
 		case <-h.epoch.Done():
 		}
 		for lapses := h.review(w); !lapses.IsZero(); lapses = h.review(w) {
@@ -62,8 +63,8 @@ func (h *Holder) review(w *watch) time.Time {
 	switch {
 	case len(w.records) == 0 || h.epoch.Err() != nil:
 		w.lapses = time.Time{}
-	case !time.Now().Before(w.lapses):
-		w.lapses = time.Now().Add(h.goodFor)
+	case !boottime.Now().Before(w.lapses):
+		w.lapses = boottime.Now().Add(h.goodFor)
 		for _, r := range w.records {
 			r.lapse()
 			h.advance(r)
@@ -73,9 +74,9 @@ func (h *Holder) review(w *watch) time.Time {
 }
 
 func (h *Holder) poll(p paddock.Partition, w *watch, deadline time.Time) {
-	ctx, cancel := context.WithDeadline(h.epoch, deadline)
+	ctx, cancel := context.WithTimeout(h.epoch, boottime.Until(deadline))
 	defer cancel()
-	sent := time.Now()
+	sent := boottime.Now()
 	reply, err := h.client.Recalls(ctx, p)
 	if err != nil {
 		wait.For(ctx, refusedPause)
@@ -94,7 +95,7 @@ func (h *Holder) poll(p paddock.Partition, w *watch, deadline time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.goodFor = reply.GoodFor
-	if time.Now().Before(w.lapses) && w.lapses.Equal(deadline) {
+	if boottime.Now().Before(w.lapses) && w.lapses.Equal(deadline) {
 		w.lapses = sent.Add(reply.GoodFor)
 	}
 }
@@ -114,7 +115,7 @@ func (r *record) lasts(w *watch) time.Duration {
 	case r.lapsed:
 		return 0
 	case r.held.mode == Shared && !r.revocable.IsZero():
-		return min(time.Until(r.revocable), time.Until(w.lapses))
+		return min(boottime.Until(r.revocable), boottime.Until(w.lapses))
 	}
-	return time.Until(w.lapses)
+	return boottime.Until(w.lapses)
 }

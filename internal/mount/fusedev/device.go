@@ -13,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"sync"
@@ -96,12 +97,14 @@ type Device struct {
 	NoSyncs error
 	// Guard is nil until StartGuard.
 	Guard *guard.Guard
+	// Answered, if not nil, hears of each write-back that the guard answers, before any request that follows from that. It must not wait.
+	Answered func(node uint64)
 	// Admit, if not nil, is asked about each request that names process 0. A failure is the request's answer.
 	Admit func(*fuse.InHeader, Origin) fuse.Status
 
 	file     *os.File
 	raw      syscall.RawConn
-	reader   *rawio.Reader
+	reader   io.Reader
 	protocol *fuse.ProtocolServer
 	offered  uint64
 	minor    uint32                                           // of the kernel's protocol
@@ -113,6 +116,7 @@ type Device struct {
 
 	workers wait.Workers[*held]
 	inHand  inHand
+	lines   lines
 
 	tripwire *tripwire // may be nil
 
@@ -129,6 +133,7 @@ type request struct {
 	borrowed *large // what frame lies in, if it is large
 	serial   uint64 // its number in inHand
 	read     time.Time
+	shown    guard.Shown
 }
 
 func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&r.frame[0])) }
@@ -213,19 +218,27 @@ func (d *Device) Close() {
 func (d *Device) Serve() error {
 	defer d.Close()
 	defer d.workers.Close()
+	defer d.lines.running.Wait()
 	defer close(d.stopped)
 	buffer := d.takeLarge()
 	for {
 		n, err := d.reader.Read(buffer[:])
 		switch {
 		case errors.Is(err, syscall.ENOENT): // the request was withdrawn
+			err = nil
+		case errors.Is(err, os.ErrDeadlineExceeded): // see StartGuard
+			_ = d.file.SetReadDeadline(time.Time{}) // if it is closed, the next read says so
+			err = d.receive()
 		case err != nil:
 			return d.whyStopped(buffer[:])
 		case n <= smallBytes:
-			d.dispatch(request{frame: append(make([]byte, 0, max(n, inHeaderBytes)), buffer[:n]...)})
+			err = d.receive(request{frame: append(make([]byte, 0, max(n, inHeaderBytes)), buffer[:n]...)})
 		default:
-			d.dispatch(request{frame: buffer[:n], borrowed: buffer})
+			err = d.receive(request{frame: buffer[:n], borrowed: buffer})
 			buffer = d.takeLarge()
+		}
+		if err != nil {
+			return err
 		}
 	}
 }
@@ -248,10 +261,12 @@ func (d *Device) dispatch(r request) {
 	if !d.reservesName {
 		escapeReservedName(r)
 	}
-	r.read = time.Now()
+	if r.read = time.Now(); d.Guard != nil {
+		r.shown = d.Guard.Pending.Show(r.frame)
+	}
 	h := &held{request: r}
 	d.inHand.add(h)
-	d.workers.Give(h)
+	d.give(h)
 }
 
 func (d *Device) startWorker() func(*held) {
@@ -322,8 +337,8 @@ func (d *Device) answer(r request, reply []byte) {
 		n = len(appendOutHeader(reply[:0], outHeaderBytes, -int32(status), r.header().Unique))
 	}
 	if n > 0 { // or else it wants no reply
-		// This fails only if the request was withdrawn or the mount is gone.
-		d.raw.Control(func(fd uintptr) { rawio.Call(syscall.SYS_WRITE, fd, reply[:n]) })
+		// This fails only if the request was withdrawn, the guard has answered it, or the mount is gone.
+		d.raw.Control(func(fd uintptr) { r.shown.Reply(func() { rawio.Call(syscall.SYS_WRITE, fd, reply[:n]) }) })
 	}
 	took := time.Since(read)
 	Durations.add(opcode, took)

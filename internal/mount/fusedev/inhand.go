@@ -38,6 +38,8 @@ type Unanswered struct {
 type held struct {
 	request
 	earlier, later *held
+	// done is closed once a write-back has been served, if anybody waits for that.
+	done chan struct{}
 }
 
 // inHand has the requests that have been read and not answered, numbered in the order of reading.
@@ -45,6 +47,7 @@ type inHand struct {
 	mu             sync.Mutex
 	last           uint64
 	oldest, newest *held
+	writeBacks     map[uint64]*held // by the kernel's number
 }
 
 func (in *inHand) add(h *held) {
@@ -57,6 +60,26 @@ func (in *inHand) add(h *held) {
 		in.newest.later = h
 	}
 	in.newest = h
+	if h.isWriteBack() {
+		if in.writeBacks == nil {
+			in.writeBacks = map[uint64]*held{}
+		}
+		in.writeBacks[h.header().Unique] = h
+	}
+}
+
+// writeBackDone returns nil for one that has been served.
+func (in *inHand) writeBackDone(unique uint64) <-chan struct{} {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	h := in.writeBacks[unique]
+	if h == nil {
+		return nil
+	}
+	if h.done == nil {
+		h.done = make(chan struct{})
+	}
+	return h.done
 }
 
 func (in *inHand) remove(h *held) {
@@ -71,6 +94,12 @@ func (in *inHand) remove(h *held) {
 		in.newest = h.earlier
 	} else {
 		h.later.earlier = h.earlier
+	}
+	if h.isWriteBack() {
+		delete(in.writeBacks, h.header().Unique)
+	}
+	if h.done != nil {
+		close(h.done)
 	}
 }
 

@@ -3,14 +3,19 @@ package fusedev
 import (
 	"cmp"
 	"log/slog"
+	"time"
 
 	"github.com/paddockfs/paddock/internal/mount/guard"
 )
 
 // StartGuard must come before Serve, unless the filesystem drops no page and uses no outsider.
 func (d *Device) StartGuard(log *slog.Logger) (err error) {
-	closed := d.raw.Control(func(fd uintptr) { d.Guard, err = guard.Start(int(fd), log) })
-	return cmp.Or(closed, err)
+	wake := func() { _ = d.file.SetReadDeadline(time.Unix(1, 0)) } // fails only once Serve has ended
+	closed := d.raw.Control(func(fd uintptr) { d.Guard, err = guard.Start(int(fd), wake, log) })
+	if err = cmp.Or(closed, err); err == nil {
+		d.reader = newSharingReader(d.raw, &d.Guard.Pending)
+	}
+	return err
 }
 
 // AsOutsider runs work on a thread of its own that does not have the device open, so that work may use the mount.

@@ -1,9 +1,10 @@
-// Package guard is a mount's second process, which takes from the kernel what the mount no longer can.
+// Package guard is a mount's second process, which takes from the kernel what the mount has no more right to.
 //
 // The kernel uses a file's pages and a node's ACLs without a request, and neither has a timeout. The mount takes them back by notices,
-// but one that is stopped or killed sends none, and the servers go on without it. So it lists each such node, and the time by which
-// its right to it may have ended, in memory that it shares with the guard (table.go). The guard has a clone of the FUSE device.
-// It sends the notice for whatever falls due (sweep.go), and for everything once the mount has ended (process.go).
+// but one that is stopped or killed sends none, one that has lost thousands of delegations is too slow, and the servers go on without it.
+// So it lists each such node, and the time by which its right to it may have ended, in memory that it shares with the guard (table.go).
+// The guard has a clone of the FUSE device. It sends the notice for whatever falls due (sweep.go), and for everything once the mount has ended (process.go).
+// For a stopped mount it also answers the write-backs that those notices wait for (standin.go).
 //
 // To the mount, such a notice is no more than the kernel's own reclaiming. It may come at any time, and is not waited for.
 package guard
@@ -37,6 +38,8 @@ const (
 	// livingFD is a pipe that ends with the mount's last thread. A byte in it says that the table has an earlier time.
 	livingFD
 	tableFD
+	// bellFD is an eventfd, which says that the backlog has grown.
+	bellFD
 	mountFD // of its process
 	// namespaceFD keeps the mount namespace until the clone has been closed, since the end of a filesystem waits for an answer.
 	namespaceFD
@@ -46,6 +49,8 @@ const (
 // A Guard is the mount's end of one.
 type Guard struct {
 	*Table
+	Pending Pending
+	Backlog Backlog
 
 	mu              sync.RWMutex // held to read while a thread takes its own copy of the descriptors
 	closed          bool
@@ -54,8 +59,8 @@ type Guard struct {
 	done            chan struct{}
 }
 
-// Start starts the guard of a FUSE connection, and another whenever that one dies.
-func Start(device int, log *slog.Logger) (*Guard, error) {
+// Start starts the guard of a FUSE connection, and another whenever that one dies. It calls wake when the backlog may have grown.
+func Start(device int, wake func(), log *slog.Logger) (*Guard, error) {
 	g := &Guard{done: make(chan struct{})}
 	err := g.open(device)
 	var process *exec.Cmd
@@ -67,6 +72,7 @@ func Start(device int, log *slog.Logger) (*Guard, error) {
 		g.closeTheirs()
 		return nil, fmt.Errorf("starting a process to guard the mount: %w", err)
 	}
+	go atEachRead(*g.their(bellFD), wake)
 	go g.keepRunning(process, log)
 	return g, nil
 }
@@ -84,6 +90,7 @@ func (g *Guard) open(device int) error {
 	}
 	keep(cloneFD)(unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0))
 	keep(tableFD)(unix.MemfdCreate(processName, unix.MFD_CLOEXEC))
+	keep(bellFD)(unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK))
 	keep(mountFD)(unix.PidfdOpen(os.Getpid(), 0))
 	keep(namespaceFD)(unix.Open("/proc/self/ns/mnt", unix.O_RDONLY|unix.O_CLOEXEC, 0))
 	for fd, ours := range map[int]**os.File{servingFD: &g.serving, livingFD: &g.living} {
@@ -98,8 +105,13 @@ func (g *Guard) open(device int) error {
 		return fmt.Errorf("cloning /dev/fuse: %w", err)
 	}
 	memory, err := makeShared(*g.their(tableFD))
+	if err != nil {
+		return err
+	}
+	memory.device.Store(int64(device))
 	g.Table = &Table{shared: memory, ring: func() { _, _ = g.living.Write([]byte{0}) }}
-	return err
+	g.Pending.shared, g.Backlog.file = &memory.pending, backlogFile{&memory.backlog, int((*g.their(tableFD)).Fd())}
+	return nil
 }
 
 func (g *Guard) clone() int { return int((*g.their(cloneFD)).Fd()) }

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -8,19 +9,18 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
+	"unsafe"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
-	// lookPause is the least time between two looks at the table, and so the most that a notice is late on a machine that is not overloaded.
-	lookPause = 25 * time.Millisecond
-	// frameBytes holds any request.
-	frameBytes       = 1<<20 + 8<<10
-	invalidateInode  = 2 // FUSE_NOTIFY_INVAL_INODE
-	highestPriority  = -20
-	outHeaderBytes   = 16
-	uniqueInInHeader = 8
+	// lookPause is the least time between two looks at the table while no notice is under way, and so the most that one is late on a machine that is not overloaded.
+	lookPause       = 25 * time.Millisecond
+	highestPriority = -20
 )
 
 // Any program that mounts can be its own guard.
@@ -34,43 +34,74 @@ func init() {
 	_ = os.WriteFile("/proc/self/comm", []byte(processName), 0)
 	_ = unix.Setpriority(unix.PRIO_PGRP, 0, highestPriority)
 	_ = unix.Mlockall(unix.MCL_CURRENT | unix.MCL_FUTURE | unix.MCL_ONFAULT)
-	table, err := mapShared(tableFD)
-	if err != nil {
-		fmt.Fprintf(os.Stderr, "%s: mapping its table: %v\n", processName, err)
+	if err := run(); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", processName, err)
 		os.Exit(1)
 	}
-	run(newSweeper(table, invalidate, killMount))
 	os.Exit(0)
 }
 
-func run(s *sweeper) {
-	unserved, ended, rung := make(chan struct{}), make(chan struct{}), make(chan struct{}, 1)
+func run() error {
+	table, err := mapShared(tableFD)
+	if err != nil {
+		return fmt.Errorf("mapping its table: %w", err)
+	}
+	// Go's own timers stand still while the machine is suspended.
+	alarm, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_NONBLOCK)
+	if err != nil {
+		return fmt.Errorf("making its timer: %w", err)
+	}
+	k := kernel{&standIn{table: table, requests: requests{table: table, inBacklog: map[uint64]placedHead{}}, called: wait.NewBell()}}
+	s := newSweeper(table, k)
+	unserved, ended, rung := make(chan struct{}), make(chan struct{}), wait.NewBell()
+	go k.queue.run()
 	go func() {
 		_, _ = io.Copy(io.Discard, os.NewFile(servingFD, "serving"))
-		s.ended.Store(true)
 		close(unserved)
 		failRequests()
 	}()
+	go atEachRead(os.NewFile(uintptr(alarm), "alarm"), rung.Ring)
 	go func() {
 		defer close(ended)
-		for living := os.NewFile(livingFD, "living"); ; {
-			if _, err := living.Read(make([]byte, 64)); err != nil {
-				return
-			}
+		atEachRead(os.NewFile(livingFD, "living"), rung.Ring)
+	}()
+	ringMount() // an earlier guard may have left it a request
+	for s.resume(); !isClosed(unserved); {
+		next := s.look(now())
+		switch s.step(now()) {
+		case urgent:
+			time.Sleep(slowAfter)
+		case patient:
+			time.Sleep(lookPause)
+		case finished:
+			_ = unix.TimerfdSettime(alarm, unix.TFD_TIMER_ABSTIME, &unix.ItimerSpec{Value: unix.NsecToTimespec(next)}, nil) // any time is valid
 			select {
-			case rung <- struct{}{}:
-			default:
+			case <-rung:
+				time.Sleep(lookPause - min(time.Duration(now()-s.now), lookPause))
+			case <-unserved:
 			}
 		}
-	}()
-	for s.resume(); ; time.Sleep(lookPause) {
-		select {
-		case <-time.After(time.Duration(s.look(now()) - now())):
-		case <-rung:
-		case <-unserved:
-			s.look(never)
-			s.running.Wait()
-			<-ended
+	}
+	for s.end(); s.step(now()) != finished; {
+		time.Sleep(slowAfter)
+	}
+	<-ended
+	return nil
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// atEachRead returns at the file's end.
+func atEachRead(file *os.File, do func()) {
+	for buffer := make([]byte, 64); ; do() {
+		if _, err := file.Read(buffer); err != nil {
 			return
 		}
 	}
@@ -81,7 +112,7 @@ func failRequests() {
 	for frame := make([]byte, frameBytes); ; {
 		switch _, err := unix.Read(cloneFD, frame); err {
 		case nil: // one that wants no answer refuses it
-			send(-int32(syscall.ENOTCONN), binary.NativeEndian.Uint64(frame[uniqueInInHeader:]))
+			send(cloneFD, -int32(syscall.ENOTCONN), headOf(frame).Unique, struct{}{})
 		case syscall.ENOENT, syscall.EINTR:
 		default:
 			return
@@ -89,29 +120,52 @@ func failRequests() {
 	}
 }
 
-// invalidate has the kernel forget a node's attributes and ACLs, and write back and drop the pages, if any.
-func invalidate(node uint64, pages span) {
-	const noPages = 1<<64 - 1
-	pageBytes := uint64(os.Getpagesize())
-	offset, length := pages.from*pageBytes, (pages.to-pages.from)*pageBytes
-	if length == 0 {
-		offset = noPages
+// kernel is the real connection.
+type kernel struct{ queue *standIn }
+
+func (k kernel) standIn(d duty) { k.queue.assign(d) }
+
+func (k kernel) answers() uint64 { return k.queue.answered.Load() }
+
+func (kernel) isRunning(thread int) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/status", thread))
+	return bytes.Contains(status, []byte("\nState:\tR"))
+}
+
+func (k kernel) loads() map[uint64][]span {
+	loads := map[uint64][]span{}
+	for _, h := range k.queue.requests.underWay() {
+		if h.isLoad() {
+			loads[h.NodeId] = append(loads[h.NodeId], h.pages())
+		}
 	}
-	send(invalidateInode, 0, node, offset, length)
+	return loads
+}
+
+func (kernel) invalidate(node uint64, pages span) {
+	const noPages = -1
+	pageBytes := uint64(os.Getpagesize())
+	notice := fuse.NotifyInvalInodeOut{Ino: node, Off: int64(pages.from * pageBytes), Length: int64((pages.to - pages.from) * pageBytes)}
+	if notice.Length == 0 {
+		notice.Off = noPages
+	}
+	send(cloneFD, -fuse.NOTIFY_INVAL_INODE, 0, notice)
+}
+
+func (kernel) kill() {
+	_ = unix.PidfdSendSignal(mountFD, unix.SIGKILL, nil, 0) // fails only if it has ended
+	go fmt.Fprintf(os.Stderr, "%s: killed the mount, which had stopped for nearly a lease, since mapped pages waited for it and could not be dropped in any other way\n", processName)
 }
 
 // send fails only if the kernel has nothing to forget, or wants no answer.
-func send(code int32, unique uint64, body ...uint64) {
-	frame := binary.NativeEndian.AppendUint32(nil, uint32(outHeaderBytes+8*len(body)))
-	frame = binary.NativeEndian.AppendUint32(frame, uint32(code))
-	frame = binary.NativeEndian.AppendUint64(frame, unique)
-	for _, word := range body {
-		frame = binary.NativeEndian.AppendUint64(frame, word)
-	}
-	_, _ = unix.Write(cloneFD, frame)
+func send[Body any](device int, code int32, unique uint64, body Body) {
+	frame := struct {
+		header fuse.OutHeader
+		body   Body
+	}{fuse.OutHeader{Status: code, Unique: unique}, body}
+	frame.header.Length = uint32(unsafe.Sizeof(frame.header) + unsafe.Sizeof(body))
+	_, _ = unix.Write(device, unsafe.Slice((*byte)(unsafe.Pointer(&frame)), frame.header.Length))
 }
 
-func killMount() {
-	_ = unix.PidfdSendSignal(mountFD, unix.SIGKILL, nil, 0) // fails only if it has ended
-	go fmt.Fprintf(os.Stderr, "%s: killed the mount, which had stopped for nearly a lease while mapped pages waited for it, so that they could not be dropped in time\n", processName)
-}
+// ringMount has the mount look at the backlog.
+func ringMount() { _, _ = unix.Write(bellFD, binary.NativeEndian.AppendUint64(nil, 1)) }

@@ -1,24 +1,29 @@
 package guard
 
 import (
+	"cmp"
 	"math"
 	"os"
+	"runtime"
+	"slices"
 	"sync"
-	"sync/atomic"
+	"syscall"
 	"time"
 )
 
 // A notice drops a range's pages in order, and sleeps at the first that waits for the mount: to be loaded, or to be written back.
-// No map can use that page meanwhile, but those beyond it would stay. Nothing tells the guard where it is.
-// So the range of a notice that is slow is cut in parts, each with a notice of its own, down to single pages.
+// No map can use that page meanwhile, but those beyond it would stay, and the notice takes a thread.
+// So notices go around the loads that are known (pending.go). One that is slow all the same, and is seen asleep, has its range cut in parts, each with a notice of its own.
 const (
 	slowAfter = 5 * time.Millisecond
 	parts     = 16
-	// maxNotices bounds those that are under way, since each takes a thread.
-	maxNotices = 8192
-	// If parts are still without a notice after patience, and many notices sleep, the mount is killed, at the last moment that leaves time for the pages before its lease ends.
-	// So it is if one still sleeps on pages that are Exposed. That frees every page.
-	patience = 2 * time.Second
+	// BusyThreads is how many a crew has for its notices. It gets one more for each that is slow, up to maxThreads.
+	BusyThreads = 4
+	maxThreads  = 128
+	// Once fewSlow notices are slow, the guard looks for their loads in the kernel's queue.
+	fewSlow = 32
+	// LastResort is how long the guard may get nowhere after the mount's last call before it kills the mount. That frees every page.
+	LastResort = 250 * time.Millisecond
 )
 
 // A span is a run of pages, by index.
@@ -30,7 +35,7 @@ var everyPage = span{0, math.MaxInt64 / uint64(os.Getpagesize())}
 func (s span) cut() (cuts []span) {
 	for from := s.from; from < s.to; {
 		length := (s.to - s.from + parts - 1) / parts
-		if s == everyPage {
+		if s.to == everyPage.to {
 			length = max(parts, (parts-1)*from)
 		}
 		to := min(from+length, s.to)
@@ -39,36 +44,120 @@ func (s span) cut() (cuts []span) {
 	return cuts
 }
 
-// A sweeper is the guard's side of the table.
-type sweeper struct {
-	table      *shared
-	invalidate func(node uint64, pages span)
-	kill       func()
-
-	// ended says that the mount has, so that no notice sleeps for long. To start threads for more parts would only hold up failRequests.
-	ended   atomic.Bool
-	running sync.WaitGroup
-	notices chan struct{} // holds a value for each that is under way
+// split returns the parts that lie outside the loads, which are in order, and those within.
+func (s span) split(loads []span) (free, locked []span) {
+	for _, l := range loads {
+		if l = (span{max(l.from, s.from), min(l.to, s.to)}); l.from >= l.to {
+			continue
+		}
+		if s.from < l.from {
+			free = append(free, span{s.from, l.from})
+		}
+		locked, s.from = append(locked, l), l.to
+	}
+	if s.from < s.to {
+		free = append(free, s)
+	}
+	return free, locked
 }
 
-func newSweeper(table *shared, invalidate func(uint64, span), kill func()) *sweeper {
-	s := &sweeper{table: table, invalidate: invalidate, notices: make(chan struct{}, maxNotices)}
-	s.kill = sync.OnceFunc(func() {
-		s.ended.Store(true)
-		kill()
-	})
-	return s
+// A connection is all that a sweeper knows of the kernel and the mount, and does to them.
+type connection interface {
+	// invalidate has the kernel forget a node's attributes and ACLs, and write back and drop the pages, if any.
+	invalidate(node uint64, pages span)
+	// isRunning reports whether a thread of this process is seen to run, or to wait for a processor.
+	isRunning(thread int) bool
+	// loads returns those that are known to be under way, by node.
+	loads() map[uint64][]span
+	// standIn says what the guard is to do with the kernel's queue from now on. It never waits.
+	standIn(duty)
+	// answers counts the requests that the guard has answered.
+	answers() uint64
+	kill()
+}
+
+// A duty says whether the guard reads the kernel's queue, and whether it also answers write-backs.
+type duty struct {
+	reads, answers bool
+	// A truncation of one of these nodes would hold back write-backs that a notice waits for.
+	dirty map[uint64]bool
+}
+
+// A job is a span of a file whose row has been taken.
+type job struct {
+	span
+	row   *row
+	node  uint64
+	taken int64 // the row's due
+}
+
+// isWanted is false once the mount has given the row another time.
+func (j job) isWanted() bool { return j.row.due.Load() == j.taken }
+
+func (j job) parts(spans []span) (jobs []job) {
+	for _, j.span = range spans {
+		jobs = append(jobs, j)
+	}
+	return jobs
+}
+
+// A notice is a job that is under way.
+type notice struct {
+	job
+	thread int
+	seen   int64 // first, by a step
+	slow   bool
+	// passed says that nothing depends on it, since other jobs have all of its span.
+	passed bool
+}
+
+// A crew sends notices. Files that may be dirty have their own, since even a mount that runs is slow to take write-backs.
+type crew struct {
+	threads int
+	waiting []job
+	// parked jobs are for pages that are being loaded.
+	parked   []job
+	underWay map[*notice]bool
+	slow     int
+}
+
+// A sweeper is the guard's side of the table.
+type sweeper struct {
+	table *shared
+	conn  connection
+
+	mu           sync.Mutex
+	now          int64 // as of the latest step
+	sweeps       int64
+	clean, dirty crew
+	loads        map[uint64][]span
+	// ended says that the mount has, so that no notice sleeps for long.
+	ended bool
+	// These count only the time for which the guard itself has run, since it may have been suspended or frozen with the mount.
+	// The first is since the mount's beat changed. The second is for how long pages have been in the way after its last call, while no notice returned and no request was answered.
+	silence, stalled time.Duration
+	beat             int64
+	answers          uint64
+}
+
+func newSweeper(table *shared, conn connection) *sweeper {
+	return &sweeper{table: table, conn: conn,
+		clean: crew{underWay: map[*notice]bool{}},
+		dirty: crew{underWay: map[*notice]bool{}}}
 }
 
 // resume makes due again what an earlier guard has left half done.
 func (s *sweeper) resume() {
 	for i := range s.table.used.Load() {
-		s.table.rows[i].due.CompareAndSwap(takingPages, 1)
-		s.table.rows[i].due.CompareAndSwap(takingACLs, 2)
+		r := &s.table.rows[i]
+		if due := r.due.Load(); due <= takingPages {
+			r.due.CompareAndSwap(due, 1)
+		}
+		r.due.CompareAndSwap(takingACLs, 2)
 	}
 }
 
-// look takes back what is due, and returns when the next thing is.
+// look takes back the ACLs that are due, makes jobs of the pages, and returns when the next thing is.
 func (s *sweeper) look(now int64) (next int64) {
 	next = never
 	s.table.wakes.Store(never) // whatever is listed behind the scan rings
@@ -76,104 +165,181 @@ func (s *sweeper) look(now int64) (next int64) {
 		r := &s.table.rows[i]
 		switch due := r.due.Load(); {
 		case due <= idle:
-		case s.table.when(due) > now:
-			next = min(next, s.table.when(due))
+		case s.table.when(r, due) > now:
+			next = min(next, s.table.when(r, due))
+		case due&1 != 0:
+			s.takePages(r, due)
 		default:
-			s.take(r, due)
+			if node := r.node.Load(); r.due.CompareAndSwap(due, takingACLs) {
+				s.conn.invalidate(node, span{})
+				r.due.CompareAndSwap(takingACLs, idle)
+			}
 		}
 	}
 	s.table.wakes.CompareAndSwap(never, next)
 	return next
 }
 
-func (s *sweeper) take(r *row, due int64) {
-	node := r.node.Load()
-	switch pages := due&1 != 0; {
-	case pages && r.due.CompareAndSwap(due, takingPages):
-		s.running.Go((&sweep{sweeper: s, row: r, node: node, began: time.Now()}).run)
-	case !pages && r.due.CompareAndSwap(due, takingACLs):
-		s.invalidate(node, span{})
-		r.due.CompareAndSwap(takingACLs, idle)
+func (s *sweeper) takePages(r *row, due int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c, j := &s.clean, job{span: everyPage, row: r, node: r.node.Load(), taken: takingPages - s.sweeps}
+	if r.storable.Load() {
+		c = &s.dirty
+	}
+	if s.sweeps++; r.due.CompareAndSwap(due, j.taken) {
+		c.waiting = append(c.waiting, j)
 	}
 }
 
-// A sweep is for all the pages of one file.
-type sweep struct {
-	*sweeper
-	row   *row
-	node  uint64
-	began time.Time
-	// whole says that a kill would come in time for all the pages, so their range need not be cut.
-	whole bool
+// end is for when the mount has ended. Everything is due then.
+func (s *sweeper) end() {
+	s.mu.Lock()
+	s.ended = true
+	s.mu.Unlock()
+	s.look(never)
 }
 
-// isOverdue is false once the mount has shown that it runs.
-func (s *sweep) isOverdue() bool { return s.row.due.Load() == takingPages }
+// A pace says how soon the next step is needed.
+type pace int
 
-// mayKill is false for a mount that has run within the patience, though it may have yet to renew this file's time.
-func (s *sweep) mayKill() bool {
-	return time.Since(s.began) > patience && now() > max(s.table.mortal.Load(), max(s.table.spared.Load(), s.table.beat.Load())+int64(patience))
-}
+const (
+	finished pace = iota
+	// patient means that whatever is left waits for the mount.
+	patient
+	urgent
+)
 
-func (s *sweep) run() {
-	dropped := make(chan struct{})
-	defer close(dropped)
-	pages := Pages(s.row.pages.Load())
-	s.whole = pages == Exclusive && now()+int64(patience) < s.table.mortal.Load()
-	if pages != Harmless {
-		s.running.Go(func() { s.killUnless(dropped) })
+// step moves the jobs on.
+func (s *sweeper) step(now int64) pace {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	passed := min(time.Duration(now-s.now), 2*lookPause)
+	if s.now = now; s.clean.isIdle() && s.dirty.isIdle() {
+		s.conn.standIn(duty{})
+		s.silence, s.stalled, s.loads = 0, 0, nil
+		return finished
 	}
-	s.drop(everyPage)
+	if s.loads = nil; !s.ended {
+		s.loads = s.conn.loads()
+	}
+	for _, loads := range s.loads {
+		slices.SortFunc(loads, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	}
+	if s.silence += passed; s.beat != s.table.beat.Load() {
+		s.silence, s.beat = 0, s.table.beat.Load()
+	}
+	// Until the last call, a notice that sleeps on a file which may be dirty is left to the mount. To cut its range would take a thread for each page.
+	late := !s.ended && s.silence > grace && s.table.isPastLastCall(now)
+	s.review(&s.clean, true)
+	s.review(&s.dirty, late || s.ended)
+	d := duty{reads: !s.ended && len(s.clean.waiting) > 0 && s.clean.slow >= fewSlow}
+	if late {
+		d.dirty = s.dirty.unfinished()
+	}
+	d.answers = len(d.dirty) > 0
+	d.reads = d.reads || d.answers
+	s.conn.standIn(d)
+	exposed := len(s.clean.waiting)+len(s.dirty.waiting) > 0 || d.answers && s.table.splicesLocked.Load()
+	if s.stalled += passed; !late || !exposed || s.answers != s.conn.answers() {
+		s.stalled, s.answers = 0, s.conn.answers()
+	}
+	if s.stalled > LastResort {
+		s.ended = true
+		s.conn.kill()
+	}
+	if d.reads || s.ended || s.clean.threads+s.dirty.threads > s.clean.slow+s.dirty.slow {
+		return urgent
+	}
+	return patient
 }
 
-func (s *sweep) killUnless(dropped <-chan struct{}) {
-	for s.isOverdue() {
-		if s.mayKill() {
-			s.kill()
-			return
-		}
-		select {
-		case <-dropped:
-			return
-		case <-time.After(lookPause):
-		}
-	}
-}
+func (c *crew) isIdle() bool { return c.threads+len(c.waiting)+len(c.parked) == 0 }
 
-// drop returns once the span's own notice has.
-func (s *sweep) drop(pages span) {
-	if !s.admit(pages) {
-		return
+// unfinished returns the nodes that have pages whose notice has yet to be sent, or to return.
+func (c *crew) unfinished() map[uint64]bool {
+	nodes := map[uint64]bool{}
+	for _, j := range c.waiting {
+		nodes[j.node] = true
 	}
-	defer func() { <-s.notices }()
-	if pages.to-pages.from > 1 && !s.whole {
-		s.running.Add(1)
-		slow := time.AfterFunc(slowAfter, func() {
-			defer s.running.Done()
-			for _, part := range pages.cut() {
-				s.running.Go(func() { s.drop(part) })
-			}
-		})
-		defer func() {
-			if slow.Stop() {
-				s.running.Done()
-			}
-		}()
-	}
-	s.invalidate(s.node, pages)
-}
-
-// admit waits for a place among the notices, and reports false if none is needed any more.
-func (s *sweep) admit(pages span) bool {
-	for s.isOverdue() && (pages == everyPage || !s.ended.Load()) {
-		if len(s.notices) > cap(s.notices)/8 && s.mayKill() {
-			s.kill()
-		}
-		select {
-		case s.notices <- struct{}{}:
-			return true
-		case <-time.After(4 * lookPause):
+	for n := range c.underWay {
+		if !n.passed && n.isWanted() {
+			nodes[n.node] = true
 		}
 	}
-	return false
+	return nodes
+}
+
+// review makes jobs of what lies beyond the slow notices, and of pages whose loads have ended, and finds them threads.
+// Those that it may not cut can all fall asleep, so they get only half of the threads.
+func (s *sweeper) review(c *crew, mayCut bool) {
+	most := maxThreads
+	if !mayCut {
+		most /= 2
+	}
+	parked := c.parked
+	c.parked = nil
+	for _, j := range parked {
+		if j.isWanted() {
+			s.part(c, j)
+		}
+	}
+	for n := range c.underWay {
+		if n.seen = cmp.Or(n.seen, s.now); !n.slow && s.now-n.seen >= int64(slowAfter) && !s.conn.isRunning(n.thread) {
+			n.slow = true
+			c.slow++
+		}
+		if !n.slow || n.passed {
+			continue
+		}
+		if _, locked := n.split(s.loads[n.node]); len(locked) > 0 {
+			n.passed = true
+			s.part(c, n.job)
+		} else if mayCut && !s.ended && n.to-n.from > 1 {
+			n.passed = true
+			c.waiting = append(c.waiting, n.parts(n.cut())...)
+		}
+	}
+	if c.threads >= most {
+		c.waiting = slices.DeleteFunc(c.waiting, func(j job) bool { return !j.isWanted() })
+	}
+	for range min(len(c.waiting), min(c.slow+BusyThreads, most)-c.threads) {
+		c.threads++
+		go s.work(c)
+	}
+}
+
+// part divides a job among those that wait and those that are parked.
+func (s *sweeper) part(c *crew, j job) {
+	free, locked := j.split(s.loads[j.node])
+	c.waiting, c.parked = append(c.waiting, j.parts(free)...), append(c.parked, j.parts(locked)...)
+}
+
+func (s *sweeper) work(c *crew) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	thread := syscall.Gettid()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(c.waiting) > 0 && c.threads <= c.slow+BusyThreads {
+		n := &notice{job: c.waiting[0], thread: thread}
+		if c.waiting = c.waiting[1:]; !n.isWanted() {
+			continue
+		}
+		if _, locked := n.split(s.loads[n.node]); len(locked) > 0 {
+			s.part(c, n.job)
+			continue
+		}
+		c.underWay[n] = true
+		s.mu.Unlock()
+		s.conn.invalidate(n.node, n.span)
+		s.mu.Lock()
+		delete(c.underWay, n)
+		if s.stalled = 0; n.slow {
+			c.slow--
+		}
+	}
+	if c.threads--; len(c.waiting) == 0 {
+		c.waiting = nil // which frees their memory
+	}
 }

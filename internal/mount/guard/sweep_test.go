@@ -14,44 +14,38 @@ import (
 
 const file, dir = 7, 8
 
-// A kernel has the pages of one file. A notice drops them in order, and sleeps at a locked one until the mount runs or is killed.
-type kernel struct {
+// A page is in one of these states. A notice sleeps at any but the first.
+type page int
+
+const (
+	clean page = iota
+	// inHand and queued pages are being loaded. The guard learns of the second kind only by reading the queue.
+	inHand
+	queued
+	dirty
+	// stuck is dirty, and its write-back is held back.
+	stuck
+)
+
+// A world is a kernel and a stopped mount. A notice drops pages in order.
+type world struct {
+	*Table
+	sweeper *sweeper
+	now     time.Time
+
 	mu       sync.Mutex
-	locked   map[uint64]bool // by index, for each page that it has
-	unlocked chan struct{}
+	changed  *sync.Cond
+	pages    map[uint64]map[uint64]page // by node and index
+	runs     bool                       // the mount
+	duty     duty
+	hasRead  bool
+	answered uint64
 	killed   bool
-	acls     int // notices
+
+	rings, acls, threads, mostThreads int
 }
 
-func (k *kernel) invalidate(node uint64, pages span) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if node == dir && pages == (span{}) {
-		k.acls++
-	}
-	var held []uint64
-	if pages.to-pages.from == 1 {
-		held = []uint64{pages.from}
-	} else if node == file {
-		held = slices.DeleteFunc(slices.Collect(maps.Keys(k.locked)), func(index uint64) bool { return index < pages.from || index >= pages.to })
-		slices.Sort(held)
-	}
-	for _, index := range held {
-		if k.locked[index] {
-			k.mu.Unlock()
-			<-k.unlocked
-			k.mu.Lock()
-		}
-		delete(k.locked, index)
-	}
-}
-
-func (k *kernel) kill() {
-	k.killed = true
-	close(k.unlocked)
-}
-
-func newPair(t *testing.T, locked map[uint64]bool) (*Table, *sweeper, *kernel, *int) {
+func newWorld(t *testing.T) *world {
 	fd, err := unix.MemfdCreate("table", unix.MFD_CLOEXEC)
 	if err != nil {
 		t.Fatal(err)
@@ -62,168 +56,288 @@ func newPair(t *testing.T, locked map[uint64]bool) (*Table, *sweeper, *kernel, *
 	if err != nil {
 		t.Fatal(err)
 	}
-	k, rings := &kernel{locked: locked, unlocked: make(chan struct{})}, new(int)
-	return &Table{shared: memory, ring: func() { *rings++ }}, newSweeper(memory, k.invalidate, k.kill), k, rings
+	w := &world{now: at(0), pages: map[uint64]map[uint64]page{}}
+	w.changed, w.sweeper = sync.NewCond(&w.mu), newSweeper(memory, w)
+	w.Table = &Table{shared: memory, ring: func() { w.rings++ }}
+	w.SetLastCall(at(8), 2*time.Second)
+	w.ExpectSplices()
+	t.Cleanup(func() { w.with(func() { w.runs = true }) })
+	return w
 }
 
 func at(seconds int) time.Time { return origin.time.Add(time.Duration(seconds) * time.Second) }
 
-func TestOnlyWhatIsDueIsTakenAndOnlyAnEarlierTimeWakesTheGuard(t *testing.T) {
-	table, s, k, rings := newPair(t, map[uint64]bool{0: false})
-	expect := func(now, acls, pages, rung int) {
-		t.Helper()
-		s.look(dueAt(at(now)) + 1)
-		if s.running.Wait(); k.acls != acls || len(k.locked) != pages || *rings != rung {
-			t.Fatalf("at %d s there have been %d notices for ACLs and %d rings, and %d pages are left", now, k.acls, *rings, len(k.locked))
+func (w *world) with(do func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	do()
+	w.changed.Broadcast()
+}
+
+// put gives the node a run of pages, which are due at 3 s.
+func (w *world) put(node, first, count uint64, state page) {
+	if w.pages[node] == nil {
+		w.pages[node] = map[uint64]page{}
+	}
+	for index := range count {
+		w.pages[node][first+index] = state
+	}
+	w.KeepPages(node, Pages{Due: at(3), Storable: slices.Max(slices.Collect(maps.Values(w.pages[node]))) >= dirty})
+}
+
+// runUntil takes the guard's steps, and those that beside takes between them.
+func (w *world) runUntil(seconds int, beside ...func()) {
+	for ; w.now.Before(at(seconds)); w.now = w.now.Add(2 * slowAfter) {
+		for _, do := range beside {
+			do()
 		}
-	}
-	expect(0, 0, 1, 0)
-	table.KeepPages(file, Harmless, at(5))
-	expect(1, 0, 1, 1)
-	table.KeepPages(file, Harmless, at(9))
-	table.KeepACLs(dir, at(6))
-	expect(5, 0, 1, 1)
-	expect(6, 1, 1, 1)
-	table.KeepACLs(dir, at(7))
-	table.Remove(dir)
-	expect(8, 1, 1, 2)
-	table.Spare(at(10), at(0))
-	expect(9, 1, 1, 2)
-	expect(10, 1, 0, 2)
-
-	k.locked[0] = false
-	s.resume()
-	expect(11, 1, 0, 2)
-}
-
-func TestRowsThatHaveBeenTakenAreUsedAgain(t *testing.T) {
-	table, s, _, _ := newPair(t, nil)
-	table.KeepACLs(file, at(2))
-	for node := range uint64(10 * fewRows) {
-		table.KeepACLs(100+node, at(0))
-		s.look(dueAt(at(1)))
-	}
-	if used := table.shared.used.Load(); used > 2*fewRows || !table.Keeps(file) {
-		t.Errorf("%d rows are used, and the file is kept: %v", used, table.Keeps(file))
+		w.sweeper.look(dueAt(w.now))
+		w.sweeper.step(dueAt(w.now))
+		synctest.Wait()
 	}
 }
 
-func TestPagesBeyondLockedOnesAreDropped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pages, locked := map[uint64]bool{everyPage.to - 1: false}, 0
-		for _, first := range []uint64{0, 250, 1 << 30} {
-			for index := first; index < first+100; index++ {
-				if pages[index] = index%3 != 2; pages[index] {
-					locked++
+func (w *world) beat() { w.shared.beat.Store(dueAt(w.now)) }
+
+func (w *world) left(state page) (n int) {
+	w.with(func() {
+		for _, pages := range w.pages {
+			for _, p := range pages {
+				if p == state {
+					n++
 				}
 			}
 		}
-		table, s, k, _ := newPair(t, pages)
-		table.KeepPages(file, Harmless, at(0))
-		s.look(never)
-		time.Sleep(time.Minute)
-		synctest.Wait()
-		if len(k.locked) != locked || k.killed || len(s.notices) > 2*locked {
-			t.Errorf("%d pages are left, of which %d are locked; %d notices sleep; killed: %v", len(k.locked), locked, len(s.notices), k.killed)
+	})
+	return n
+}
+
+func (w *world) invalidate(node uint64, pages span) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if pages == (span{}) {
+		w.acls++
+	}
+	w.threads++
+	for _, index := range slices.Sorted(maps.Keys(w.pages[node])) {
+		if index < pages.from || index >= pages.to {
+			continue
 		}
-		close(k.unlocked)
-		if s.running.Wait(); len(k.locked) > 0 {
-			t.Errorf("%d pages outlasted their locks", len(k.locked))
+		for !w.runs && !w.killed && w.pages[node][index] != clean && (w.pages[node][index] != dirty || !w.duty.answers) {
+			w.mostThreads = max(w.mostThreads, w.threads)
+			w.changed.Wait()
+		}
+		if w.pages[node][index] == dirty && w.duty.answers {
+			w.answered++
+		}
+		delete(w.pages[node], index)
+	}
+	w.threads--
+}
+
+func (w *world) isRunning(int) bool { return false }
+
+func (w *world) loads() map[uint64][]span {
+	loads := map[uint64][]span{}
+	w.with(func() {
+		for node, pages := range w.pages {
+			for index, p := range pages {
+				if p == inHand || p == queued && w.hasRead {
+					loads[node] = append(loads[node], span{index, index + 1})
+				}
+			}
+		}
+	})
+	return loads
+}
+
+func (w *world) standIn(d duty) { w.with(func() { w.duty, w.hasRead = d, w.hasRead || d.reads }) }
+
+func (w *world) answers() (n uint64) {
+	w.with(func() { n = w.answered })
+	return n
+}
+
+func (w *world) kill() { w.with(func() { w.killed = true }) }
+
+func inWorld(t *testing.T, name string, test func(*testing.T, *world)) {
+	t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, newWorld(t)) }) })
+}
+
+func TestOnlyWhatIsDueIsTakenAndOnlyAnEarlierTimeWakesTheGuard(t *testing.T) {
+	inWorld(t, "", func(t *testing.T, w *world) {
+		expect := func(now, acls, pages, rung int) {
+			t.Helper()
+			if w.runUntil(now); w.acls != acls || w.left(clean) != pages || w.rings != rung {
+				t.Fatalf("at %d s there have been %d notices for ACLs and %d rings, and %d pages are left", now, w.acls, w.rings, w.left(clean))
+			}
+		}
+		expect(1, 0, 0, 0)
+		w.put(file, 0, 1, clean)
+		expect(2, 0, 1, 1)
+		w.KeepPages(file, Pages{Due: at(9)})
+		w.KeepACLs(dir, at(6))
+		expect(5, 0, 1, 1)
+		expect(7, 1, 1, 1)
+		w.KeepACLs(dir, at(8))
+		w.Remove(dir)
+		expect(9, 1, 1, 2)
+		expect(10, 1, 0, 2)
+
+		w.pages[file][0] = clean
+		w.sweeper.resume()
+		expect(11, 1, 0, 2)
+	})
+}
+
+func TestRowsThatHaveBeenTakenAreUsedAgain(t *testing.T) {
+	w := newWorld(t)
+	w.KeepACLs(file, at(2))
+	for node := range uint64(10 * fewRows) {
+		w.KeepACLs(100+node, at(0))
+		w.sweeper.look(dueAt(at(1)))
+	}
+	if used := w.shared.used.Load(); used > 2*fewRows || !w.Keeps(file) {
+		t.Errorf("%d rows are used, and the file is kept: %v", used, w.Keeps(file))
+	}
+}
+
+func TestAMountThatRunsKeepsItsPagesUntilTheyAreLost(t *testing.T) {
+	inWorld(t, "", func(t *testing.T, w *world) {
+		for node := range uint64(1000) {
+			w.put(node, 0, 1, clean)
+			w.KeepPages(node, Pages{Due: at(3), Lost: at(7)})
+		}
+		if w.runUntil(7, w.beat); w.left(clean) != 1000 {
+			t.Errorf("only %d pages have lasted", w.left(clean))
+		}
+		if w.runUntil(8, w.beat); w.left(clean) != 0 {
+			t.Errorf("%d pages are left", w.left(clean))
 		}
 	})
 }
 
-func TestAMountIsKilledOnlyIfNoNoticeIsLeftAndItStillDoesNotRun(t *testing.T) {
-	for _, wakes := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			pages := map[uint64]bool{}
-			for index := range uint64(100) {
-				pages[index] = true
+func TestPagesBeyondLoadsAreDroppedByFewThreads(t *testing.T) {
+	for name, c := range map[string]struct {
+		state       page
+		files, run  uint64
+		mostThreads int
+		reads       bool
+	}{
+		"in hand":     {inHand, 100, 32, 0, false},
+		"few queued":  {queued, 1, 1, fewSlow, false},
+		"many queued": {queued, 100, 32, 2 * fewSlow, true},
+	} {
+		inWorld(t, name, func(t *testing.T, w *world) {
+			w.now = at(3)
+			for node := range c.files {
+				w.put(node, everyPage.to-1, 1, clean)
+				for _, first := range []uint64{0, 250, 1 << 30} {
+					w.put(node, first, c.run, c.state)
+					w.put(node, first+c.run, 2, clean)
+				}
 			}
-			table, s, k, _ := newPair(t, pages)
-			s.notices = make(chan struct{}, 50)
-			table.KeepPages(file, Harmless, at(0))
-			s.look(never)
-			if time.Sleep(patience / 2); wakes {
-				table.KeepPages(file, Harmless, at(9))
-				time.Sleep(time.Minute)
-				close(k.unlocked)
+			if w.runUntil(4); w.left(clean) > 0 || w.mostThreads > c.mostThreads || w.hasRead != c.reads || w.duty.reads {
+				t.Errorf("%d pages are left, %d notices have slept, and the queue has been read: %v, and still is: %v", w.left(clean), w.mostThreads, w.hasRead, w.duty.reads)
 			}
-			if s.running.Wait(); k.killed == wakes || len(k.locked) > 0 {
-				t.Errorf("woke: %v, killed: %v, and %d pages are left", wakes, k.killed, len(k.locked))
+			w.with(func() {
+				for _, pages := range w.pages {
+					for index := range pages {
+						pages[index] = clean
+					}
+				}
+			})
+			if w.runUntil(5); w.left(clean) > 0 {
+				t.Errorf("%d pages have outlasted their loads", w.left(clean))
 			}
 		})
 	}
 }
 
-func TestAMountIsKilledForOneLockedPageOnlyIfThatIsExposedAndItsTimeIsUp(t *testing.T) {
-	for name, c := range map[string]struct {
-		pages                                Pages
-		locked, spared, beats, wakes, killed bool
-	}{
-		"exposed":              {pages: Exposed, locked: true, killed: true},
-		"exclusive":            {pages: Exclusive, locked: true, killed: true},
-		"harmless":             {pages: Harmless, locked: true},
-		"dropped at once":      {pages: Exposed},
-		"its lease lasts":      {pages: Exposed, locked: true, spared: true},
-		"the mount beats":      {pages: Exposed, locked: true, beats: true},
-		"the mount runs again": {pages: Exposed, locked: true, wakes: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				table, s, k, _ := newPair(t, map[uint64]bool{0: c.locked})
-				if table.KeepPages(file, c.pages, at(0)); c.spared {
-					table.shared.mortal.Store(never)
+func TestWriteBacksAreAnsweredOnlyAtTheLastCallOfASilentMount(t *testing.T) {
+	for name, beats := range map[string]bool{"silent": false, "slow": true} {
+		inWorld(t, name, func(t *testing.T, w *world) {
+			for node := range uint64(2 * maxThreads) {
+				w.put(node, 0, 10, dirty)
+				w.put(node, 10, 1, queued)
+				w.put(node, 11, 1, clean)
+				w.KeepPages(node, Pages{Due: at(3), Lost: at(7), Storable: true})
+			}
+			beat := func() {
+				if beats {
+					w.beat()
 				}
-				if c.beats {
-					table.shared.beat.Store(now() + int64(time.Hour)) // the guard's clock is not the test's
-				}
-				s.look(never)
-				if time.Sleep(patience / 2); c.wakes {
-					table.KeepPages(file, c.pages, at(9))
-				}
-				time.Sleep(time.Minute)
-				synctest.Wait()
-				if k.killed != c.killed {
-					t.Errorf("killed: %v", k.killed)
-				}
-				if table.RemovePages(file); !k.killed {
-					close(k.unlocked)
-				}
-				s.running.Wait()
-			})
+			}
+			if w.runUntil(8, beat); w.hasRead || w.mostThreads > maxThreads {
+				t.Errorf("before the last call %d notices sleep, and the queue has been read: %v", w.mostThreads, w.hasRead)
+			}
+			if w.runUntil(10, beat); w.killed || w.duty.reads || w.hasRead == beats || (w.left(dirty)+w.left(clean) > 0) != beats {
+				t.Errorf("%d dirty pages and %d clean ones are left; the queue has been read: %v, and still is: %v; killed: %v", w.left(dirty), w.left(clean), w.hasRead, w.duty.reads, w.killed)
+			}
 		})
 	}
 }
 
-func TestARangeIsCutUnlessTheMountHasEndedOrItsKillWouldComeInTime(t *testing.T) {
+func TestAMountIsKilledOnlyForAPageThatNothingElseTakesFromASplice(t *testing.T) {
 	for name, c := range map[string]struct {
-		pages      Pages
-		mortal     int64
-		ended, cut bool
+		change func(*world)
+		killed bool
 	}{
-		"ended":               {pages: Harmless, ended: true},
-		"exclusive":           {pages: Exclusive, mortal: never},
-		"exclusive, but late": {pages: Exclusive, cut: true},
-		"lapsed":              {pages: Exposed, mortal: never, cut: true},
+		"exposed":              {func(*world) {}, true},
+		"splices ask":          {func(w *world) { w.shared.splicesLocked.Store(false) }, false},
+		"its lease lasts":      {func(w *world) { w.SetLastCall(at(60), 0) }, false},
+		"the mount runs again": {func(w *world) { w.KeepPages(file, Pages{Due: at(60), Storable: true}) }, false},
 	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				table, s, k, _ := newPair(t, map[uint64]bool{0: true, 1: false})
-				table.KeepPages(file, c.pages, at(0))
-				table.shared.mortal.Store(c.mortal)
-				s.ended.Store(c.ended)
-				s.look(never)
-				time.Sleep(patience / 2)
-				synctest.Wait()
-				if cut := len(s.notices) > 1; cut != c.cut {
-					t.Errorf("%d notices sleep", len(s.notices))
-				}
-				close(k.unlocked)
-				if s.running.Wait(); len(k.locked) > 0 {
-					t.Errorf("%d pages are left", len(k.locked))
-				}
-			})
+		inWorld(t, name, func(t *testing.T, w *world) {
+			w.put(file, 0, 1, stuck)
+			w.runUntil(8)
+			c.change(w)
+			if w.runUntil(9); w.killed != c.killed {
+				t.Errorf("killed: %v", w.killed)
+			}
 		})
 	}
+}
+
+func TestAGuardThatWakesWithItsMountLeavesThatItsWriteBacks(t *testing.T) {
+	inWorld(t, "", func(t *testing.T, w *world) {
+		w.put(file, 0, 1, stuck)
+		w.runUntil(3, w.beat)
+		w.now = at(60)
+		w.runUntil(61, func() {
+			if w.now.After(at(60).Add(BeatPause)) {
+				w.beat()
+			}
+		})
+		if w.hasRead || w.killed {
+			t.Errorf("the queue has been read: %v; killed: %v", w.hasRead, w.killed)
+		}
+	})
+}
+
+func TestALoadThatEndsLongAfterTheLastCallKillsNoMount(t *testing.T) {
+	inWorld(t, "", func(t *testing.T, w *world) {
+		w.put(file, 0, 1, inHand)
+		w.runUntil(10)
+		w.with(func() { w.pages[file][0] = clean })
+		if w.runUntil(11); w.killed || w.left(clean) > 0 {
+			t.Errorf("%d pages are left; killed: %v", w.left(clean), w.killed)
+		}
+	})
+}
+
+func TestEverythingGoesOnceTheMountHasEnded(t *testing.T) {
+	inWorld(t, "", func(t *testing.T, w *world) {
+		w.put(file, 0, 5, inHand)
+		w.runUntil(4)
+		w.put(dir, 0, 5, dirty)
+		w.KeepPages(dir, Pages{Due: at(60), Storable: true})
+		w.with(func() { w.runs = true })
+		for w.sweeper.end(); w.sweeper.step(dueAt(w.now)) != finished; {
+			synctest.Wait()
+		}
+		if w.left(inHand)+w.left(dirty) > 0 {
+			t.Errorf("these pages are left: %v", w.pages)
+		}
+	})
 }

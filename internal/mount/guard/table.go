@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/boottime"
 )
 
 // maxRows is more nodes than a kernel has memory for. Only the rows that have been used take any.
@@ -16,16 +18,28 @@ const maxRows = 1 << 24
 
 const fewRows = 256
 
-// shared is the memory that both processes map. Its times are those of CLOCK_MONOTONIC.
+// grace is how long the mount may be silent before the guard takes it for stopped.
+const grace = 400 * time.Millisecond
+
+// BeatPause is the longest that a mount with pages may leave between two calls of Beat.
+const BeatPause = grace / 4
+
+// shared is the memory that both processes map. Its times are those of CLOCK_BOOTTIME.
 type shared struct {
 	// wakes is when the guard will look next, or 0 if it has been asked to look at once.
 	wakes atomic.Int64
-	// No page is due before spared, and the mount is not killed before mortal.
-	spared, mortal atomic.Int64
 	// beat is when the mount's process last showed that it runs.
 	beat atomic.Int64
-	used atomic.Int64
-	rows [maxRows]row
+	// The guard answers for a mount from lastCall on, if that has been silent for patience.
+	lastCall, patience atomic.Int64
+	// splicesLocked says that a splice reads a dirty page while a notice has it locked.
+	splicesLocked atomic.Bool
+	// device is the mount's descriptor of it.
+	device  atomic.Int64
+	pending pending
+	backlog backlog
+	used    atomic.Int64
+	rows    [maxRows]row
 }
 
 type row struct {
@@ -33,15 +47,16 @@ type row struct {
 	// due is a time, whose lowest bit says that pages are meant too, or one of the values below.
 	// The guard changes it only by compare-and-swap, so a new time from the mount always holds.
 	due atomic.Int64
-	// pages has a Pages, and is set before due.
-	pages atomic.Uint32
+	// These are for pages, and are set before due. See Pages.
+	lost     atomic.Int64
+	storable atomic.Bool
 }
 
 const (
 	idle int64 = -iota
 	// A guard that finds one of these at its start has taken over from one that died.
-	takingPages
 	takingACLs
+	takingPages // or any lower number, which tells one sweep from the next
 )
 
 const never = math.MaxInt64
@@ -58,22 +73,18 @@ func mapShared(fd int) (*shared, error) {
 	return (*shared)(memory), err
 }
 
-// origin is one moment on both clocks. A delay between its two readings makes the mount's times early.
+// origin is one moment on both forms of the clock. A delay between its two readings makes the mount's times early.
 var origin = func() (o struct {
-	monotonic int64
+	sinceBoot int64
 	time      time.Time
 }) {
-	o.monotonic, o.time = now(), time.Now()
+	o.sinceBoot, o.time = now(), boottime.Now()
 	return o
 }()
 
-func now() int64 {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // fails only for an unknown clock
-	return t.Nano()
-}
+func now() int64 { return int64(boottime.SinceBoot()) }
 
-// A Table lists what the kernel may be keeping. It is safe for concurrent use, and never waits.
+// A Table lists what the kernel may be keeping. It is safe for concurrent use, and never waits. Its times are those of package boottime.
 type Table struct {
 	shared *shared
 	ring   func()
@@ -91,57 +102,66 @@ type kept struct {
 	pages bool
 }
 
-// Pages says what can be done with a file's pages while a notice sleeps on them.
-type Pages uint32
-
-const (
-	// Harmless ones cannot be used.
-	Harmless Pages = iota
-	// Exposed ones may be dirty, and a splice reads such a page without its lock. Only the end of its write-back takes it away.
-	Exposed
-	// Exclusive ones are Exposed, and no other node can change their file while the lease lasts.
-	Exclusive
-)
+// Pages says when a file's pages must go.
+type Pages struct {
+	// Due is the time if the mount is silent then, and Lost even if it runs. A zero Lost never comes.
+	Due, Lost time.Time
+	// Storable says that they may be dirty.
+	Storable bool
+}
 
 // KeepPages must come before the kernel gets a file's pages. They go at that time, unless it is called again.
-func (t *Table) KeepPages(node uint64, pages Pages, until time.Time) {
-	t.keep(kept{node, true}, pages, dueAt(until)|1)
+func (t *Table) KeepPages(node uint64, pages Pages) {
+	lost := int64(never)
+	if !pages.Lost.IsZero() {
+		lost = dueAt(pages.Lost)
+	}
+	t.keep(kept{node, true}, dueAt(pages.Due)|1, lost, pages.Storable)
 }
 
-// KeepACLs is the same for a node's ACLs, or its lack of them.
+// KeepACLs is the same for a node's ACLs, or its lack of them. Like the kernel's own timeouts, its time is by the steady clock.
 func (t *Table) KeepACLs(node uint64, until time.Time) {
-	t.keep(kept{node, false}, Harmless, dueAt(until)&^1)
+	t.keep(kept{node, false}, dueAt(boottime.Now().Add(time.Until(until)))&^1, never, false)
 }
 
-// Spare says that the mount runs. No pages are taken before the first time, and it is killed before neither.
-func (t *Table) Spare(pages, process time.Time) {
-	t.shared.mortal.Store(max(dueAt(pages), dueAt(process)))
-	t.shared.spared.Store(dueAt(pages))
-}
-
-// Beat says only that the process runs, however far behind it is with its work. It is not killed while it does.
+// Beat says that the process runs, however far behind it is with its work. It takes no lock.
 func (t *Table) Beat() { t.shared.beat.Store(now()) }
 
+// SetLastCall says from when the guard must answer write-backs, if the mount has then been silent for so long.
+func (t *Table) SetLastCall(at time.Time, patience time.Duration) {
+	t.shared.patience.Store(int64(patience))
+	t.shared.lastCall.Store(dueAt(at))
+}
+
+// ExpectSplices says that a splice makes no request, so that only the end of its write-back takes a dirty page from it.
+func (t *Table) ExpectSplices() { t.shared.splicesLocked.Store(true) }
+
+// isPastLastCall reports whether the guard must do without the mount.
+func (s *shared) isPastLastCall(now int64) bool {
+	return now > max(s.lastCall.Load(), s.beat.Load()+s.patience.Load())
+}
+
 // when returns the time at which a row with that value is to be taken.
-func (s *shared) when(due int64) int64 {
+func (s *shared) when(r *row, due int64) int64 {
 	if due&1 != 0 {
-		return max(due, s.spared.Load())
+		return min(max(due, s.beat.Load()+int64(grace)), r.lost.Load())
 	}
 	return due
 }
 
-func dueAt(t time.Time) int64 { return max(origin.monotonic+int64(t.Sub(origin.time)), 2) }
+func dueAt(t time.Time) int64 { return max(origin.sinceBoot+int64(t.Sub(origin.time)), 2) }
 
-func (t *Table) keep(k kept, pages Pages, due int64) {
+func (t *Table) keep(k kept, due, lost int64, storable bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r := t.rowOf[k]
 	if r == nil {
 		r = t.add(k)
 	}
-	r.pages.Store(uint32(pages))
+	r.lost.Store(lost)
+	r.storable.Store(storable)
 	r.due.Store(due)
-	if t.shared.when(due) < t.shared.wakes.Load() {
+	if t.shared.when(r, due) < t.shared.wakes.Load() {
 		t.shared.wakes.Store(0)
 		t.ring()
 	}

@@ -69,8 +69,9 @@ type File struct {
 
 	// See pages.go.
 	serial       uint64 // of the latest load or write-back
-	noted        uint64 // the serial as of the latest NotePages, or 0 if that said there were none
-	notedStores  bool   // storable, as of then
+	loadedPages  uint64 // since the kernel last had none
+	noted        Pages  // by the latest NotePages
+	notedAt      uint64 // the serial as of then
 	unanswered   []*load
 	parked       []*load         // those of them that have yet to be let in
 	pages        map[uint64]page // by index
@@ -181,12 +182,9 @@ func (f *File) Writer() uint32 {
 
 // unlock also wakes those who wait. It comes between any change to the record and the reply that follows, so it calls NotePages.
 func (f *File) unlock() {
-	if has := f.hasPages(); has && (f.noted != f.serial || f.notedStores != f.storable) {
-		f.noted, f.notedStores = f.serial, f.storable
-		f.table.kernel.NotePages(f.inode, true, f.storable)
-	} else if !has && f.noted != 0 {
-		f.noted = 0
-		f.table.kernel.NotePages(f.inode, false, false)
+	if pages := f.pagesToNote(); pages != f.noted || pages.Count > 0 && f.notedAt != f.serial {
+		f.noted, f.notedAt = pages, f.serial
+		f.table.kernel.NotePages(f.inode, pages)
 	}
 	f.wake()
 	f.mu.Unlock()

@@ -135,6 +135,7 @@ func (f *File) revive() {
 	if f.keptPages && !f.isLost() {
 		f.serial++
 		f.paged, f.untracked, f.padding.page = true, f.serial, pagesOf(f.most, f.most)
+		f.loadedPages = f.least/pageBytes + 1
 	}
 	f.keptPages = false
 }

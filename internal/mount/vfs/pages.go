@@ -109,6 +109,7 @@ func (f *File) Load(ctx context.Context, thread uint32, offset uint64, into []by
 }
 
 func (f *File) admit(l *load) {
+	f.loadedPages += l.to - l.from
 	if f.held != delegation.Exclusive && !l.through {
 		f.untracked = max(f.untracked, l.serial)
 		return
@@ -134,6 +135,14 @@ func (f *File) loaded(l *load, data []byte) {
 }
 
 func (f *File) hasPages() bool { return f.untracked != 0 || len(f.pages) > 0 }
+
+func (f *File) pagesToNote() Pages {
+	if !f.hasPages() {
+		f.loadedPages = 0
+		return Pages{}
+	}
+	return Pages{Count: max(min(f.loadedPages, f.least/pageBytes+1), 1), Storable: f.storable, Held: f.held}
+}
 
 // pagesIn returns the tracked ones, in order.
 func (f *File) pagesIn(s span) (indices []uint64) {

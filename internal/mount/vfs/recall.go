@@ -24,7 +24,6 @@ func (f *File) giveBack() {
 	ctx, letGo := context.WithCancel(context.Background())
 	defer letGo()
 	lock := &inodeLock{ctx: ctx}
-	go f.sweepWhileLost(ctx)
 	if f.hasUnheardReads() {
 		f.table.kernel.Expire(f.inode)
 	}

@@ -27,8 +27,9 @@ func sumOf(data []byte, n uint64) uint64 {
 }
 
 // WriteBack runs take, which hands pages to the client, or abandon if they would undo a write, or publish one that found no room. The kernel takes refused ones for clean, so they must go.
-func (f *File) WriteBack(offset uint64, data []byte, take func() bool, abandon func()) {
-	pinned := f.mayBePinned(offset, data)
+// Answered says that the kernel no longer waits for it, so that it is too late to look for direct reads.
+func (f *File) WriteBack(offset uint64, data []byte, answered bool, take func() bool, abandon func()) {
+	pinned := !answered && f.mayBePinned(offset, data)
 	f.copying.RLock()
 	defer f.copying.RUnlock()
 	f.mu.Lock()
@@ -42,7 +43,9 @@ func (f *File) WriteBack(offset uint64, data []byte, take func() bool, abandon f
 	if f.wroteBack <= f.copiedAfter {
 		f.wroteBackTo = s
 	}
-	f.serial++
+	if f.serial++; f.notedAt == f.serial-1 {
+		f.notedAt++ // it brings no page, so the guard need not begin again
+	}
 	f.wroteBack, f.wroteBackTo = f.serial, span{min(s.from, f.wroteBackTo.from), max(s.to, f.wroteBackTo.to)}
 	for _, index := range f.pagesIn(s) {
 		f.setPage(index, page{load: f.pages[index].load, writeBack: f.serial, sum: sumOf(data, index-s.from)})

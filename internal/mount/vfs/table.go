@@ -3,7 +3,7 @@
 // It has one record for each inode, a File, and does no I/O of its own. The rules:
 //
 //  1. The kernel holds a file's pages only under a delegation, which is exclusive while the file is open for writing.
-//     A recall writes them back and drops them before the delegation goes (delegation.go, recall.go). If that goes first, they are swept away (sweep.go), by the guard if the mount is stopped.
+//     A recall writes them back and drops them before the delegation goes (delegation.go, recall.go). If that goes first, or the mount is stopped, the guard drops them (NotePages).
 //  2. No page is loaded until the kernel has the true size (sizes.go).
 //  3. While a file is open for reading, a reply only repeats the size that the kernel has. One that changed it would cut
 //     or clear pages whenever its caller next ran. A reply that the kernel cannot ignore is made under a delegation,
@@ -56,8 +56,9 @@ import (
 
 // A Kernel is all that the rules ever do to the kernel.
 type Kernel interface {
-	// NotePages comes before it may get a page of the file, and once it has none that anybody can use. Storable says that they may become dirty. It never waits.
-	NotePages(inode paddock.Inode, has, storable bool)
+	// NotePages comes before it may get a page of the file, and once it has none that anybody can use. It never waits.
+	// They are dropped if their delegation is lost before a recall has ended. That counts for no more than the kernel's own reclaiming.
+	NotePages(paddock.Inode, Pages)
 	// Expire makes it ask again for the attributes, and ignore the replies to stats and look-ups that are under way. It never waits.
 	Expire(paddock.Inode)
 	// Raise returns once the size is no less than this, and changes no byte. It goes on to lock the last page, and reports false if it cannot be done.
@@ -74,8 +75,6 @@ type Kernel interface {
 	MapsDropPages() bool
 	// ReadsAlone reports whether one process makes direct reads into a map of the file, cannot call mmap(2) during one, and shares the file with no other.
 	ReadsAlone(paddock.Inode) bool
-	// Sweep is Invalidate for the pages of a range.
-	Sweep(inode paddock.Inode, offset, end uint64)
 	// WriteBack writes back the dirty pages, and leaves them.
 	WriteBack(paddock.Inode)
 	// AwaitWriteBacks returns once those that had begun have been answered.
@@ -98,6 +97,14 @@ type Kernel interface {
 	HasEnded(thread uint32) bool
 	// AwaitReaders reports true once none of the threads can have taken a page before this call, and have yet to look at the size. Nor can any that reads unasked.
 	AwaitReaders(ctx context.Context, inode paddock.Inode, threads []uint32) bool
+}
+
+// Pages says what the kernel may have of a file.
+type Pages struct {
+	Count uint64 // at most
+	// Storable says that they may become dirty.
+	Storable bool
+	Held     delegation.Mode
 }
 
 // A Client holds the delegations, and the bytes that are not yet published.
@@ -137,7 +144,6 @@ type Table struct {
 	announcing                sync.Mutex   // orders the changes of storable
 	// recalls holds a value for each that is under way, by File.storable. Those with nothing to write back do not queue behind those that need servers.
 	recalls map[bool]chan struct{}
-	sweeps  chan struct{} // the same for sweep.go
 
 	mu   sync.Mutex
 	used map[paddock.Inode]*File
@@ -148,8 +154,7 @@ type Table struct {
 func NewTable(kernel Kernel, client Client, slack time.Duration) *Table {
 	idle, _ := simplelru.NewLRU[paddock.Inode, *File](idleFilesKept, nil) // fails only for a size below 1
 	recalls := map[bool]chan struct{}{false: make(chan struct{}, maxRecalls), true: make(chan struct{}, maxRecalls)}
-	return &Table{kernel: kernel, client: client, slack: slack, recalls: recalls, sweeps: make(chan struct{}, maxSweeps),
-		used: map[paddock.Inode]*File{}, idle: idle}
+	return &Table{kernel: kernel, client: client, slack: slack, recalls: recalls, used: map[paddock.Inode]*File{}, idle: idle}
 }
 
 // Use returns the inode's record, which is kept at least until Done.

@@ -82,6 +82,7 @@ type world struct {
 	changed *sync.Cond
 	log     []string
 
+	noted      vfs.Pages
 	kernelSize uint64
 	pages      map[uint64][]byte
 	locked     map[uint64]bool
@@ -101,7 +102,7 @@ type world struct {
 	writers   int
 }
 
-func (w *world) NotePages(paddock.Inode, bool, bool) {}
+func (w *world) NotePages(_ paddock.Inode, pages vfs.Pages) { w.with(func() { w.noted = pages }) }
 
 func (w *world) with(do func()) {
 	w.mu.Lock()
@@ -187,6 +188,9 @@ func (w *world) do(ctx context.Context, words []string) {
 	case "mmap": // of a direct descriptor
 		w.Invalidate(inode)
 	case "later":
+	case "noted": // for the guard
+		pages := locked(w, func() vfs.Pages { return w.noted })
+		w.say("pages:", pages.Count, modeNames[pages.Held])
 	case "unlock", "msync":
 		w.file.HandBack(ctx, words[0] == "msync")
 		w.say("goes on")
@@ -304,15 +308,6 @@ func (w *world) Invalidate(paddock.Inode) {
 	w.say("dropped")
 }
 
-func (w *world) Sweep(_ paddock.Inode, offset, end uint64) {
-	time.Sleep(time.Duration(offset)) // so that they go in order
-	if end > math.MaxInt64 {
-		w.say("swept from page", offset/pageBytes)
-	} else {
-		w.say("swept from page", offset/pageBytes, "up to", end/pageBytes)
-	}
-}
-
 func (w *world) AnnounceMaps(bool) {}
 
 func (w *world) MaySeek(uint32) bool { return false }
@@ -320,7 +315,7 @@ func (w *world) MaySeek(uint32) bool { return false }
 func (w *world) WriteBack(paddock.Inode) {
 	if locked(w, func() bool { return w.stored }) {
 		w.say("written back")
-		w.file.WriteBack(0, locked(w, func() []byte { w.stored = false; return w.pages[0] }), func() bool { return true }, func() { w.say("abandoned") })
+		w.file.WriteBack(0, locked(w, func() []byte { w.stored = false; return w.pages[0] }), false, func() bool { return true }, func() { w.say("abandoned") })
 	}
 }
 
