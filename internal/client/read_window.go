@@ -64,10 +64,18 @@ func (f *file) fetchWindow(ctx context.Context, from uint64) error {
 func (f *file) askExtents(ctx context.Context, request *api.ExtentsRequest) (*api.ExtentsReply, error) {
 	request.Inode, request.TrustClocks = f.inode, !f.client.config.NoCache
 	reply, err := ask(ctx, f.client, f.inode.Partition(), api.Extents, request)
-	if err == nil && reply.Through <= request.From && request.From < reply.Attr.Size {
-		return nil, fmt.Errorf("the extent map of inode %d stops at %d: %w", f.inode, request.From, paddock.ErrCorrupt)
+	if err == nil {
+		err = checkAdvance(reply, request.From)
 	}
 	return reply, err
+}
+
+// checkAdvance refuses a reply after which a reader would ask the same again.
+func checkAdvance(reply *api.ExtentsReply, from uint64) error {
+	if reply.Through <= from && from < reply.Attr.Size {
+		return fmt.Errorf("the extent map of inode %d stops at %d: %w", reply.Attr.Inode, from, paddock.ErrCorrupt)
+	}
+	return nil
 }
 
 // askAllExtents returns the extents of a range as of one version, however many they are.

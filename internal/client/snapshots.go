@@ -5,7 +5,6 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
-	"github.com/paddockfs/paddock/internal/client/data"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
@@ -23,9 +22,6 @@ func Ask[Request, Reply any](ctx context.Context, c *Client, who Caller, p paddo
 func (who Caller) Claim() api.Caller {
 	return api.Caller{UID: who.UID, GID: who.GID, UserNamespace: who.userNamespace()}
 }
-
-// Reader returns what reads extents for the client.
-func (c *Client) Reader() *data.Reader { return c.reader }
 
 // Partitions returns how many the filesystem has.
 func (c *Client) Partitions() int { return c.router.Partitions() }

@@ -28,9 +28,7 @@ type openDir struct {
 
 func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	r := fs.begin(cancel, &in.InHeader)
-	if r.isNFSServers() { // it can open nothing by its handle before it has opened a directory
-		fs.stopLeasing("NFS-Ganesha")
-	}
+	fs.noticeNFSServer(&r)
 	for second := fs.retries.underWay(r.thread()); !fs.nodes.Open(in.NodeId); {
 		// ESTALE has the kernel check the name again, which can bring back the node that is open. A second try can only wait for its close.
 		if !second || time.Since(r.ctx.began) > closePatience || !wait.For(r.ctx, lookPause) {

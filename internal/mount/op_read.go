@@ -12,7 +12,7 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	read := fs.readPages
-	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 { // only a direct read names an owner
+	if isDirect(in) {
 		read = fs.readInOneState
 	}
 	n, err := read(&r, fs.files.get(in.Fh), buffer[:in.Size], in.Offset)
@@ -21,6 +21,9 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	}
 	return fuse.ReadResultData(buffer[:n]), r.end(nil)
 }
+
+// isDirect reports whether a read is for its caller's memory, and not for the kernel's pages. Only such a one names an owner.
+func isDirect(in *fuse.ReadIn) bool { return in.ReadFlags&fuse.READ_LOCKOWNER != 0 }
 
 // Lseek is asked only for SEEK_DATA and SEEK_HOLE.
 func (fs *filesystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {

@@ -37,16 +37,21 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 		}
 		return f.ReadPages(r.ctx, into, offset)
 	}
+	n, err := r.outlastOutage(func() (int, error) { return f.record.Load(r.ctx, uint32(r.thread()), offset, into, read) })
+	if err != nil {
+		return 0, err
+	}
+	fs.catchUpWith(r.ctx, f)
+	return n, cmp.Or(f.MayRead(r.ctx, r.caller), f.MayLoad())
+}
+
+// outlastOutage repeats the load of a page fault. An outage takes the pages of running programs, and must not kill them with SIGBUS, however long it lasts.
+func (r *request) outlastOutage(load func() (int, error)) (int, error) {
 	for {
 		began := time.Now()
-		n, err := f.record.Load(r.ctx, uint32(r.thread()), offset, into, read)
-		if err == nil {
-			fs.catchUpWith(r.ctx, f)
-			return n, cmp.Or(f.MayRead(r.ctx, r.caller), f.MayLoad())
-		}
-		// An outage takes the pages of running programs. It must not kill them with SIGBUS, however long it lasts.
-		if !paddock.Transient(err) || time.Since(began) < fs.client.Patience() || r.ctx.Err() != nil || !r.thread().IsFaulting() {
-			return 0, err
+		n, err := load()
+		if !paddock.Transient(err) || time.Since(began) < r.fs.client.Patience() || r.ctx.Err() != nil || !r.thread().IsFaulting() {
+			return n, err
 		}
 	}
 }

@@ -48,6 +48,13 @@ func (fs *filesystem) foldACL(r *request, in *fuse.GetAttrIn, attr *api.Attr, ou
 	fs.forgetAttributes(r.ctx, in.NodeId)
 }
 
+// noticeNFSServer is for the open of a directory. That server can open nothing by its handle before it has opened one.
+func (fs *filesystem) noticeNFSServer(r *request) {
+	if r.isNFSServers() {
+		fs.stopLeasing("NFS-Ganesha")
+	}
+}
+
 // isNFSServers reports whether that server asks as root, for a user whom it does not name.
 func (r *request) isNFSServers() bool { return r.caller.UID == 0 && r.asker().Program() == nfsServer }
 

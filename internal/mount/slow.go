@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"slices"
 	"syscall"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/mount/fusedev"
 	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 	"github.com/paddockfs/paddock/internal/mount/proc"
+	"github.com/paddockfs/paddock/internal/mount/snapdir"
 )
 
 const (
@@ -46,8 +46,7 @@ func (fs *filesystem) reportSlow(r *request) ([]byte, error) {
 			waiting = append(waiting, fs.describe(p, proc.Thread(p.Header.Pid).Record(), took))
 		}
 	}
-	isHidden := func(c fusedev.SlowCall) bool { return r.caller.UID != 0 && c.UID != r.caller.UID }
-	report := fusedev.SlowReport{Waiting: fusedev.Longest(slices.DeleteFunc(waiting, isHidden)), Slowest: fusedev.Longest(slices.DeleteFunc(fs.device.Slow.Recent(now), isHidden))}
+	report := fusedev.SlowReport{Waiting: shownTo(r.caller.UID, waiting), Slowest: shownTo(r.caller.UID, fs.device.Slow.Recent(now))}
 	for {
 		text, err := json.Marshal(report)
 		if len(text) <= maxAttributeBytes {
@@ -55,6 +54,19 @@ func (fs *filesystem) reportSlow(r *request) ([]byte, error) {
 		}
 		report.Waiting, report.Slowest = report.Waiting[:len(report.Waiting)/2], report.Slowest[:len(report.Slowest)/2] // their paths are very long
 	}
+}
+
+// shownTo leaves others than root their own calls, and the paths that they have used. Another name of a file may be in a directory that is closed to them.
+func shownTo(uid uint32, calls []fusedev.SlowCall) (shown []fusedev.SlowCall) {
+	for _, c := range calls {
+		if uid != 0 && !c.PathIsCallers {
+			c.Path = ""
+		}
+		if uid == 0 || c.UID == uid {
+			shown = append(shown, c)
+		}
+	}
+	return fusedev.Longest(shown)
 }
 
 // noteIfSlow is for the end of a request, while its caller can still be seen. A wait for a lock is left out, since it lasts as long as the holder likes.
@@ -74,9 +86,18 @@ func (fs *filesystem) describe(p fusedev.Unanswered, by *proc.Caller, took time.
 	inode := fs.nodes.Inode(p.Header.NodeId)
 	call := fusedev.SlowCall{Began: p.Read, Took: fusedev.Milliseconds(took), Operation: fusedev.Operation(p.Header.Opcode),
 		Inode: uint64(inode), PID: uint32(by.Process()), UID: p.Header.Uid, Program: by.Program()}
+	if number, isPast := snapdir.NumberOf(p.Header.NodeId); isPast {
+		call.Inode = number
+		if call.Path, call.PathIsCallers = fs.pathInSnapshots(p.Header.NodeId); call.Path != "" {
+			call.Path = path.Join(call.Path, p.Name)
+		}
+		return call
+	}
 	at := dentry.Place{Parent: p.Header.NodeId, Name: p.Name}
+	call.PathIsCallers = true
 	if links := fs.nodes.OtherPlaces(inode, dentry.Place{}); len(links) > 0 {
-		at = links[0]
+		file, isKnown := fs.acls.recent.Peek(inode)
+		at, call.PathIsCallers = links[0], len(links) == 1 && isKnown && file.Links <= 1
 	}
 	if dir, known := fs.nodes.Path(at.Parent); known {
 		call.Path = path.Join("/", dir, at.Name)

@@ -66,6 +66,23 @@ func (n Node) Stat(ctx context.Context) (*api.Attr, error) {
 	return ask(ctx, n, client.Caller{}, api.PastGetAttr, api.PastRequest{})
 }
 
+// A File is a node that has been opened. It does not keep its snapshot from being deleted.
+type File struct {
+	Node
+	*client.PastFile
+}
+
+// Open is open(2), for reading or else for execve(2).
+func (n Node) Open(ctx context.Context, who client.Caller, toExecute bool) (*File, error) {
+	reply, err := ask(ctx, n, who, api.PastOpen, api.PastRequest{ToExecute: toExecute})
+	if err != nil {
+		return nil, err
+	}
+	return &File{n, n.Client.OpenPast(reply, func(ctx context.Context, from uint64) (*api.ExtentsReply, error) {
+		return ask(ctx, n, client.Caller{}, api.PastExtents, api.PastRequest{From: from})
+	})}, nil
+}
+
 // List returns a page of the directory's entries. The caller must have been allowed to Open it.
 func (n Node) List(ctx context.Context, after string) (*api.ListReply, error) {
 	return ask(ctx, n, client.Caller{}, api.PastList, api.PastRequest{Name: after})

@@ -34,6 +34,8 @@ type SlowCall struct {
 	Error   string `json:"error,omitempty"`
 	// Waits add up to Took, and have the longest first. A call that has not ended has none.
 	Waits []Wait `json:"waits,omitempty"`
+	// PathIsCallers is false if the file may have another name, by which the caller reached it.
+	PathIsCallers bool `json:"-"`
 }
 
 // A Wait is the time that a call spent on one thing.

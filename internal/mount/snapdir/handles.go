@@ -59,12 +59,14 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 }
 
 func (fs *filesystem) OpenDir(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	switch {
-	case !isOurs(in.NodeId):
+	if !isOurs(in.NodeId) {
 		return fs.live.OpenDir(cancel, in, out)
-	case in.NodeId == topNode:
+	}
+	r := fs.live.Begin(cancel, &in.InHeader)
+	r.OpenDir()
+	if status := r.End(nil); in.NodeId == topNode {
 		out.Fh = fs.handles.add(&handle{})
-		return fuse.OK
+		return status
 	}
 	return fs.open(cancel, in, out)
 }
@@ -99,9 +101,12 @@ func (fs *filesystem) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byt
 	if !isOurs(in.NodeId) {
 		return fs.live.Read(cancel, in, buffer)
 	}
-	r := fs.live.Begin(cancel, &in.InHeader)
-	n, err := fs.handles.get(in.Fh).file.ReadAt(r.Ctx, buffer[:min(len(buffer), int(in.Size))], in.Offset)
-	return fuse.ReadResultData(buffer[:n]), r.End(err)
+	r, into := fs.live.Begin(cancel, &in.InHeader), buffer[:min(len(buffer), int(in.Size))]
+	n, err := r.Read(in, into, func() (int, error) { return fs.handles.get(in.Fh).file.ReadAt(r.Ctx, into, in.Offset) })
+	if err != nil {
+		return nil, r.End(err)
+	}
+	return fuse.ReadResultData(into[:n]), r.End(nil)
 }
 
 func (fs *filesystem) Lseek(cancel <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {

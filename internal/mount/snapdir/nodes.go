@@ -2,6 +2,7 @@ package snapdir
 
 import (
 	"encoding/binary"
+	"path"
 	"sync"
 	"syscall"
 
@@ -51,6 +52,36 @@ type nodes struct {
 type heldNode struct {
 	snapshots.Node
 	replies uint64
+	// at is where it was first found by a name, and isOnlyThere says that it has no other.
+	at          place
+	isOnlyThere bool
+}
+
+// A place is a name in the directory with that id.
+type place struct {
+	dir  uint64
+	name string
+}
+
+// NumberOf returns the inode number that stat(2) shows for a node id, if that is in .snapshots.
+func NumberOf(id uint64) (number uint64, isPast bool) {
+	if id == topNode {
+		return topNumber, true
+	}
+	return numberTag | id&bodyMask, isOurs(id)
+}
+
+func (t *nodes) pathOf(id uint64) (name string, isOnly bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for isOnly = true; id != topNode; {
+		h := t.held[id]
+		if h == nil || h.at == (place{}) {
+			return "", false
+		}
+		name, isOnly, id = path.Join(h.at.name, name), isOnly && h.isOnlyThere, h.at.dir
+	}
+	return path.Join("/", Name, name), isOnly
 }
 
 func (t *nodes) get(id uint64) (snapshots.Node, bool) {
@@ -63,7 +94,7 @@ func (t *nodes) get(id uint64) (snapshots.Node, bool) {
 }
 
 // hold counts a reply that gives the kernel the node. It fails if a file of another snapshot has that id, as one pair in 2^60 does.
-func (t *nodes) hold(n snapshots.Node) (id uint64, _ error) {
+func (t *nodes) hold(n snapshots.Node, at place, isOnlyThere bool) (id uint64, _ error) {
 	id = nodeTag | numberOf(n)&bodyMask
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -72,6 +103,9 @@ func (t *nodes) hold(n snapshots.Node) (id uint64, _ error) {
 	}
 	if t.held[id].Node != n {
 		return 0, syscall.EOVERFLOW
+	}
+	if h := t.held[id]; h.at == (place{}) {
+		h.at, h.isOnlyThere = at, isOnlyThere
 	}
 	t.held[id].replies++
 	return id, nil

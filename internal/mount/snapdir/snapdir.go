@@ -1,7 +1,7 @@
 // Package snapdir serves .snapshots, in a mount's root, and passes every other request on to the live filesystem.
 //
-// What a snapshot shows never changes, so the kernel may keep its names, attributes and pages, and none of the
-// mount's ways around the kernel is needed. Only the names of the snapshots themselves are looked up at each use.
+// What a snapshot shows never changes, so the kernel may keep its names, attributes and pages, and nothing is ever recalled.
+// Only the names of the snapshots themselves are looked up at each use. Whatever else a live request keeps to, these do through Rules.
 // The root does not list .snapshots, so no walk of the tree enters it.
 package snapdir
 
@@ -38,8 +38,28 @@ type Request struct {
 	Inode paddock.Inode
 	// Unchecked is the caller of a request for which the kernel has checked no permission.
 	Caller, Unchecked client.Caller
+	Rules
 	// End must be called once. It gives the request's status.
 	End func(error) fuse.Status
+}
+
+// Rules are the live filesystem's, for one request. Attributes have the inode number that stat(2) shows.
+type Rules interface {
+	// Lend returns how long the kernel may keep the attributes, or a name if there are none.
+	Lend(attr *api.Attr, wish time.Duration) time.Duration
+	// Show may change or refuse the reply to a request for attributes.
+	Show(in *fuse.GetAttrIn, attr *api.Attr, out *fuse.Attr) error
+	// OpenDir comes before the open of a directory.
+	OpenDir()
+	// Read answers a read by the function, which fills into.
+	Read(in *fuse.ReadIn, into []byte, read func() (int, error)) (int, error)
+}
+
+// A FileSystem is a live one with .snapshots.
+type FileSystem interface {
+	fuse.RawFileSystem
+	// PathOf returns the path by which a node in a snapshot was first found, or nothing, and whether it has no other.
+	PathOf(id uint64) (path string, isOnly bool)
 }
 
 // A Live is the filesystem that has .snapshots.
@@ -58,7 +78,7 @@ type filesystem struct {
 }
 
 // Over returns the live filesystem with .snapshots added.
-func Over(live Live) fuse.RawFileSystem {
+func Over(live Live) FileSystem {
 	return &filesystem{RawFileSystem: live.RawFileSystem, live: live, nodes: nodes{held: map[uint64]*heldNode{}}}
 }
 
@@ -92,7 +112,9 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if !isOurs(in.NodeId) {
 		isTop, status := fs.isTop(cancel, in, in.NodeId, name)
 		if isTop {
-			fillTop(out)
+			r := fs.live.Begin(cancel, in)
+			fillTop(r, out)
+			status = r.End(nil)
 		} else if status.Ok() {
 			status = fs.live.Lookup(cancel, in, name, out)
 		}
@@ -107,7 +129,7 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 		if err != nil {
 			return r.End(err)
 		}
-		return r.End(fs.fillEntry(r, root, out))
+		return r.End(fs.fillEntry(r, root, place{topNode, name}, out))
 	}
 	dir, ok := fs.nodes.get(in.NodeId)
 	if !ok {
@@ -117,14 +139,14 @@ func (fs *filesystem) Lookup(cancel <-chan struct{}, in *fuse.InHeader, name str
 	if err != nil {
 		return r.End(err)
 	}
-	out.SetEntryTimeout(keptFor)
-	return r.End(fs.fillEntry(r, found, out))
+	out.SetEntryTimeout(r.Lend(nil, keptFor))
+	return r.End(fs.fillEntry(r, found, place{in.NodeId, name}, out))
 }
 
 // lookUpByHandle serves NFS servers and open_by_handle_at(2).
 func (fs *filesystem) lookUpByHandle(r Request, id uint64, name string, out *fuse.EntryOut) error {
 	if id == topNode && name == "." {
-		fillTop(out)
+		fillTop(r, out)
 		return nil
 	} else if id == topNode {
 		root, err := fs.live.Client.Stat(r.Ctx, paddock.Root)
@@ -137,12 +159,12 @@ func (fs *filesystem) lookUpByHandle(r Request, id uint64, name string, out *fus
 	case err != nil:
 		return err
 	case name == ".":
-		return fs.fillEntry(r, n, out)
+		return fs.fillEntry(r, n, place{}, out)
 	case n.Inode == paddock.Root:
-		fillTop(out)
+		fillTop(r, out)
 		return nil
 	}
-	return fs.fillEntry(r, n.Beside(attr.Parent), out)
+	return fs.fillEntry(r, n.Beside(attr.Parent), place{}, out)
 }
 
 // find returns the node that has an id, though the kernel has forgotten it or had it from another mount.
@@ -169,30 +191,32 @@ func topAttr() fuse.Attr {
 	return attr
 }
 
-func fillTop(out *fuse.EntryOut) {
+func fillTop(r Request, out *fuse.EntryOut) {
 	out.NodeId, out.Attr = topNode, topAttr()
-	out.SetEntryTimeout(keptFor)
+	out.SetEntryTimeout(r.Lend(nil, keptFor))
 	out.SetAttrTimeout(topKeptFor)
 }
 
-func (fs *filesystem) fillAttr(r Request, n snapshots.Node, out *fuse.Attr) error {
+func (fs *filesystem) fillAttr(r Request, n snapshots.Node, out *fuse.Attr) (*api.Attr, error) {
 	attr, err := n.Stat(r.Ctx)
 	if err == nil {
-		attr.Reserved = 0
+		attr.Inode, attr.Reserved = paddock.Inode(numberOf(n)), 0
 		fs.live.FillAttr(out, attr)
-		out.Ino = numberOf(n)
 	}
+	return attr, err
+}
+
+func (fs *filesystem) fillEntry(r Request, n snapshots.Node, at place, out *fuse.EntryOut) error {
+	attr, err := fs.fillAttr(r, n, &out.Attr)
+	if err != nil {
+		return err
+	}
+	out.SetAttrTimeout(r.Lend(attr, keptFor))
+	out.NodeId, err = fs.nodes.hold(n, at, attr.IsDir() || attr.Links == 1)
 	return err
 }
 
-func (fs *filesystem) fillEntry(r Request, n snapshots.Node, out *fuse.EntryOut) (err error) {
-	if err := fs.fillAttr(r, n, &out.Attr); err != nil {
-		return err
-	}
-	out.SetAttrTimeout(keptFor)
-	out.NodeId, err = fs.nodes.hold(n)
-	return err
-}
+func (fs *filesystem) PathOf(id uint64) (string, bool) { return fs.nodes.pathOf(id) }
 
 func (fs *filesystem) Forget(id, replies uint64) {
 	if isOurs(id) {
@@ -211,8 +235,14 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		out.SetTimeout(topKeptFor)
 		return fuse.OK
 	}
-	out.SetTimeout(keptFor)
-	return fs.on(cancel, &in.InHeader, nil, func(r Request, n snapshots.Node) error { return fs.fillAttr(r, n, &out.Attr) })
+	return fs.on(cancel, &in.InHeader, nil, func(r Request, n snapshots.Node) error {
+		attr, err := fs.fillAttr(r, n, &out.Attr)
+		if err != nil {
+			return err
+		}
+		out.SetTimeout(r.Lend(attr, keptFor))
+		return r.Show(in, attr, &out.Attr)
+	})
 }
 
 func (fs *filesystem) Readlink(cancel <-chan struct{}, in *fuse.InHeader) (target []byte, status fuse.Status) {
