@@ -30,13 +30,19 @@ func (s *Store) replaceLostServers(ctx context.Context, p paddock.Partition) {
 		s.growReplicas(ctx, status)
 		s.separateReplicas(ctx, status)
 		for _, m := range status.Members {
-			if m.Works() != m.Lost || m.Draining || m.Lost && m.Full {
+			if m.Works() != m.Lost || m.Draining || m.Lost && m.Full || !m.Lost && s.isInStoppedSet(m.Name, status) {
 				delete(misjudgedFor, m.Name)
 			} else if misjudgedFor[m.Name] += rollCallPause; misjudgedFor[m.Name] > s.config.Grace {
 				s.setLost(ctx, m.Name, !m.Works(), status)
 			}
 		}
 	}
+}
+
+// isInStoppedSet reports whether the server's fixed set has a partition without a leader. Nothing of that can be rebuilt, and its
+// size is not known. If the set's places were given away all the same, it would join another set once it was back.
+func (s *Store) isInStoppedSet(name string, status *Status) bool {
+	return len(s.config.Sets) > 0 && status.IsInLeaderless(name)
 }
 
 // setLost does nothing if it cannot. The next roll call tries again.

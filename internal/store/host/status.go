@@ -20,8 +20,9 @@ type Status struct {
 	GrowthHeldUp string
 
 	// These are not sent. Sizes has the bytes of each partition's largest replica, and spareBytes is as in each server's report.
-	sizes      []int64
-	spareBytes map[string]int64
+	sizes        []int64
+	spareBytes   map[string]int64
+	inLeaderless map[string]bool
 }
 
 // A MemberStatus describes a metadata server.
@@ -65,13 +66,16 @@ type PartitionStatus struct {
 }
 
 func (n *node) status() *Status {
-	status, lacking := &Status{sizes: make([]int64, len(n.slots)), spareBytes: map[string]int64{}}, map[roster.ServerID]bool{}
+	status, lacking := &Status{sizes: make([]int64, len(n.slots)), spareBytes: map[string]int64{}, inLeaderless: map[string]bool{}}, map[roster.ServerID]bool{}
 	for i := range n.slots {
 		p := paddock.Partition(i)
 		last := n.lastKnown(p)
 		status.Partitions = append(status.Partitions, n.describe(p, last))
 		place, missing := n.roster.Placement[p], 0
 		for _, server := range place {
+			if status.Partitions[p].Leader == "" {
+				status.inLeaderless[n.roster.NameOf(server)] = true
+			}
 			if n.isUp(server) && !slices.Contains(last.Members.Voters, n.heldBy(server, p)) || countOn(server, last.Members.Voters) != 1 {
 				missing++
 				lacking[server] = true
@@ -106,6 +110,9 @@ func (n *node) status() *Status {
 	}
 	return status
 }
+
+// IsInLeaderless reports whether the server belongs in a partition that has no leader.
+func (s *Status) IsInLeaderless(server string) bool { return s.inLeaderless[server] }
 
 func (s *Status) noteSpace(server string, spareBytes int64, sizes []int64) {
 	s.spareBytes[server] = spareBytes
