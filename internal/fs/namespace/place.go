@@ -101,7 +101,7 @@ func (c *Call) detach(p place, n node) {
 func (c *Call) relink(from, to place, n node) {
 	n.RenameLink(from.link(), to.link())
 	c.deleteEntry(from, n)
-	c.putEntry(to, n)
+	c.moveEntry(from, to, n)
 }
 
 func (c *Call) putEntry(p place, n node) {

@@ -113,7 +113,7 @@ func (c *Call) exchange(from, to place, source, target node) (*api.Affected, err
 	c.deleteEntry(to, target)
 	c.relink(from, to, source)
 	target.RenameLink(to.link(), from.link())
-	c.putEntry(from, target)
+	c.moveEntry(to, from, target)
 	c.carryGuards(to.dir, from.dir, target)
 	return c.finishRename(from, to, source, target), nil
 }
