@@ -59,7 +59,7 @@ type restoration struct {
 	// oldest is when the first of the restored entries was deleted. Expired has the ExpiredBeside of directories.
 	oldest  int64
 	expired map[string]int64
-	// oldestUnrecorded is the same for the entries that an older format deleted. Doubted has the DoubtedThrough of directories.
+	// oldestUnrecorded is the same for the entries that an older format deleted. Doubted has the DoubtedThrough of every directory that has been filled.
 	oldestUnrecorded int64
 	doubted          map[string]int64
 }
@@ -67,12 +67,12 @@ type restoration struct {
 // Restore puts back the newest version of a path, and of every name that is missing below it. It replaces nothing.
 // Each entry comes back by itself, a directory before its contents, so a second call finishes what a first has left.
 func Restore(ctx context.Context, fs Filesystem, at string, options Options) (Result, error) {
-	filling, ctx := errgroup.WithContext(ctx)
-	filling.SetLimit(directoriesAtOnce)
-	r := &restoration{walk: walk{ctx, fs}, since: options.Since, filling: filling, result: Result{Left: map[string]error{}},
+	r := &restoration{walk: walk{fs: fs}, since: options.Since, result: Result{Left: map[string]error{}},
 		oldest: math.MaxInt64, expired: map[string]int64{}, oldestUnrecorded: math.MaxInt64, doubted: map[string]int64{}}
-	filling.Go(func() error { return r.begin(at, options) })
-	err := filling.Wait()
+	err := r.run(ctx, func() error { return r.begin(at, options) })
+	if _, wasFilled := r.doubted[r.target]; err == nil && wasFilled {
+		err = r.run(ctx, func() error { return r.fillMissed(r.target) })
+	}
 	for dir, beside := range r.expired {
 		if r.oldest <= beside {
 			r.leave(dir, ErrThinned)
@@ -88,6 +88,47 @@ func Restore(ctx context.Context, fs Filesystem, at string, options Options) (Re
 		err = fmt.Errorf("%q: %w", at, ErrNotInTrash)
 	}
 	return r.result, err
+}
+
+// run returns once the work, and all the filling that it has begun, has ended.
+func (r *restoration) run(ctx context.Context, work func() error) error {
+	r.filling, r.ctx = errgroup.WithContext(ctx)
+	r.filling.SetLimit(directoriesAtOnce)
+	r.filling.Go(work)
+	return r.filling.Wait()
+}
+
+// fillMissed goes through the live tree once more. The first walk went by names, and missed a directory that was renamed meanwhile.
+func (r *restoration) fillMissed(at string) error {
+	names, err := r.fs.Subdirectories(at)
+	if err = unlessOutOfSight(at, err); err != nil {
+		return err
+	}
+	for _, name := range names {
+		below := path.Join(at, name)
+		r.mu.Lock()
+		_, wasFilled := r.doubted[below]
+		wasLeft := r.result.Left[below] != nil
+		r.mu.Unlock()
+		switch {
+		case wasFilled:
+			err = r.beside(func() error { return r.fillMissed(below) })
+		case !wasLeft:
+			err = r.put(below, nil, false)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// beside does the work at once, if enough is under way already.
+func (r *restoration) beside(work func() error) error {
+	if r.filling.TryGo(work) {
+		return nil
+	}
+	return work()
 }
 
 func (r *restoration) begin(at string, options Options) error {
@@ -229,11 +270,7 @@ func (r *restoration) put(at string, versions []Entry, rewind bool) error {
 			from = append(from, e.contents())
 		}
 	}
-	fill := func() error { return r.unlessLeft(at, r.fill(at, from)) }
-	if r.filling.TryGo(fill) {
-		return nil
-	}
-	return fill()
+	return r.beside(func() error { return r.unlessLeft(at, r.fill(at, from)) })
 }
 
 func isDir(e Entry) bool { return e.IsDir() }
