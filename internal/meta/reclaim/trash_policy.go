@@ -3,6 +3,7 @@ package reclaim
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,12 +25,14 @@ const (
 // handDownPolicies carries changes of trash policy down from p's directories, for as long as this server leads it.
 func (r *reclaimer) handDownPolicies(term context.Context, p paddock.Partition) {
 	b := r.lookout.follow(term, r.store, p, schema.TrashPolicies)
+	absent := newAbsences(term, r.store, b)
+	defer absent.waiting.Wait()
 	b.drain(term, policyPause, func(keys []kv.Key) {
 		var running errgroup.Group
 		running.SetLimit(policiesAtOnce)
 		for _, k := range keys {
 			running.Go(func() error {
-				err := r.handDown(term, k)
+				err := r.handDown(term, k, absent)
 				if err != nil {
 					b.add(k)
 				}
@@ -44,17 +47,29 @@ func (r *reclaimer) handDownPolicies(term context.Context, p paddock.Partition) 
 }
 
 // handDown sees to the entries that a directory has now. Whatever comes into it later takes the policy as it comes.
-func (r *reclaimer) handDown(ctx context.Context, request kv.Key) error {
+func (r *reclaimer) handDown(ctx context.Context, request kv.Key, absent *absences) error {
 	changes, heirs, err := r.readHeirs(ctx, request)
 	if err != nil {
 		return err
 	}
-	running, inTime := errgroup.WithContext(ctx)
-	running.SetLimit(policiesAtOnce)
-	for _, name := range heirs {
-		running.Go(func() error { return r.inherit(inTime, name) })
+	// One partition's failure ends only its own share.
+	var partitions errgroup.Group
+	var isParked atomic.Bool
+	for p, names := range heirs {
+		partitions.Go(func() error {
+			if p != request.Partition() && absent.park(request, p) {
+				isParked.Store(true)
+				return nil
+			}
+			running, inTime := errgroup.WithContext(ctx)
+			running.SetLimit(max(1, policiesAtOnce/len(heirs)))
+			for _, name := range names {
+				running.Go(func() error { return r.inherit(inTime, name) })
+			}
+			return running.Wait()
+		})
 	}
-	if err := running.Wait(); err != nil {
+	if err := partitions.Wait(); err != nil || isParked.Load() {
 		return err
 	}
 	return r.store.Update(striking(ctx, schema.TrashPolicies), request.Partition(), func(tx kv.Tx) error {
@@ -65,18 +80,20 @@ func (r *reclaimer) handDown(ctx context.Context, request kv.Key) error {
 	})
 }
 
-func (r *reclaimer) readHeirs(ctx context.Context, request kv.Key) (changes int64, heirs []schema.Link, err error) {
-	snapshot, err := r.store.Snapshot(ctx, request.Partition())
+func (r *reclaimer) readHeirs(ctx context.Context, request kv.Key) (changes int64, heirs map[paddock.Partition][]schema.Link, err error) {
+	dir := schema.Number[paddock.Inode](request, 0)
+	snapshot, err := r.store.SnapshotOf(ctx, request.Partition(), kv.Only(request), schema.Entries.Of(dir))
 	if err != nil {
 		return 0, nil, err
 	}
 	defer snapshot.Close()
-	dir, view := schema.Number[paddock.Inode](request, 0), snapshot.Tx(request.Partition())
-	changes = kv.Counter(view.Get(request))
+	view := snapshot.Tx(request.Partition())
+	changes, heirs = kv.Counter(view.Get(request)), map[paddock.Partition][]schema.Link{}
 	rows := snapshot.Iterate(schema.Entries.Of(dir))
 	for rows.Next() {
 		if entry := schema.Decoded[schema.Entry](rows.Value()); entry != nil && namespace.MayInheritTrash(dir, entry) {
-			heirs = append(heirs, schema.Link{Dir: dir, Name: schema.Name(rows.Key())})
+			p := entry.Inode.Partition()
+			heirs[p] = append(heirs[p], schema.Link{Dir: dir, Name: schema.Name(rows.Key())})
 		}
 	}
 	return changes, heirs, errors.Join(rows.Close(), view.Err())

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client/trash"
+)
+
+func TestAPolicyIsHandedDownBesideAnAbsentSet(t *testing.T) {
+	shape := Usual()
+	shape.Meta, shape.Partitions = 6, 2
+	shape.Sets = [][]string{{"meta1", "meta2", "meta3"}, {"meta4", "meta5", "meta6"}}
+	scenario(t, shape, func(c *Cluster, a, _ *Mount) {
+		dirIn := func(p paddock.Partition, name string) {
+			for c.Must(a.Mkdir(name)); c.inodeOf(a, name).Partition() != p; c.Must(a.Mkdir(name)) {
+				c.Must(a.Rmdir(name))
+			}
+		}
+		for _, name := range []string{"show", "shot", "shot/plates", "shot/plates/left"} {
+			dirIn(0, name)
+		}
+		for n := range 20 {
+			dirIn(1, fmt.Sprint("shot/layer", n))
+		}
+		c.publish(a, "shot/plates/left/frame", "shot/layer7/frame")
+		c.setTrash(a, "show", time.Hour)
+		restart := Together(nodesOf(c.Metas[3:]), (*Node).Kill)
+		c.Must(a.Rename("shot", "show/shot", 0))
+		time.Sleep(3 * time.Second)
+		c.Must(a.Unlink("show/shot/plates/left/frame"))
+		restart()
+		c.AwaitHealth()
+		time.Sleep(5 * time.Second)
+		c.Must(a.Unlink("show/shot/layer7/frame"))
+		if got := slices.Sorted(slices.Values(c.trashed(a))); !slices.Equal(got, []string{"show/shot/layer7/frame", "show/shot/plates/left/frame"}) {
+			t.Errorf("the trash has %v", got)
+		}
+	})
+}
+
+// meddled does something before the first entry is restored.
+type meddled struct {
+	trashOn
+	meddle func()
+}
+
+func (m meddled) Restore(dir string, request api.RestoreRequest) error {
+	m.meddle()
+	return m.trashOn.Restore(dir, request)
+}
+
+func TestARestoreFindsADirectoryThatIsRenamedMeanwhile(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.mkdirs("show", "show/wip")
+		c.setTrash(a, "show", time.Hour)
+		for _, name := range []string{"show/edit", "show/wip/frame"} {
+			c.publish(a, name)
+			c.Must(a.Unlink(name))
+		}
+		c.publish(a, "show/notes") // so that the edit need not come back last
+		fs := meddled{trashOn{a}, sync.OnceFunc(func() { c.Must(b.Rename("show/wip", "show/final", 0)) })}
+		result, err := trash.Restore(c.ctx, fs, "/show", trash.Options{})
+		if c.Must(err); result.Restored != 2 {
+			t.Errorf("it gave %+v", result)
+		}
+		c.expectBytes(a, "show/final/frame", contentOf("show/wip/frame"))
+	})
+}
