@@ -10,19 +10,19 @@ import (
 // goes by names, and may now miss the node. So SetTrash must wait for the node's own.
 func (c *Call) moveEntry(from, to place, n node) {
 	had := n.TrashState().Keep
-	if c.putEntry(to, n); n.IsDir() && n.TrashState().Keep != had && c.awaitsPolicy(from.dir.id) {
+	if c.putEntry(to, n); n.IsDir() && n.TrashState().Keep != had && c.awaitsPolicy(from.dir) {
 		c.handDownThoroughly(n)
 	}
 }
 
 // awaitsPolicy reports whether SetTrash is waiting for the directory, or for one above it.
-func (c *Call) awaitsPolicy(dir paddock.Inode) bool {
-	for above := range c.ancestors(dir) {
+func (c *Call) awaitsPolicy(dir node) bool {
+	for above := range ancestryIn(c.Tx).above(dir) {
 		if c.isAwaited(above) {
 			return true
 		}
 	}
-	return c.isAwaited(dir)
+	return c.isAwaited(dir.id)
 }
 
 func (c *Call) isAwaited(dir paddock.Inode) bool {

@@ -1,0 +1,14 @@
+# Two walks of the trash missed a directory that was renamed
+
+**Found by** a tester, a model, with `trash-set-waits-for-a-renamed-directory` and `restore-names-a-directory-that-was-renamed`.
+
+**How it showed.** `trash set` returned before a renamed tree had the policy, and a frame that was then deleted was gone. `trash restore` exited with 0, and left a renamed directory empty.
+
+**Cause.** Both go by names. A rename takes a directory from a name that the walk has not reached to one that it has passed.
+
+**Fix.** A move that changes a directory's policy is waited for, if `set` is waiting for any directory above its old place. Only such a move reads those.
+A restore goes through the live directories once more, and fills those that it has not seen.
+
+**What is left.** A restore still misses a directory that is renamed during both of its walks, or exchanged with one that it has filled. Its files stay in the trash, and another restore brings them back. `snapshot exclude` has the same fault, which `exclude-covers-a-renamed-directory` shows.
+
+**Tests.** `TestAPolicyIsAwaitedForADirectoryThatMovesPastItsWalk` and `TestARestoreFindsADirectoryThatIsRenamedMeanwhile`.
