@@ -33,7 +33,7 @@ func (c *cluster) declareRestore() {
 	}
 }
 
-// awaitGivingUp returns once a running server has given up its disk, and has stopped.
+// awaitGivingUp returns once a running server's history has been given up, and it has stopped. Only a restore decides that.
 func (c *cluster) awaitGivingUp(late *server) {
 	if c.keepsNotes {
 		c.eventually("it stood by, or was refilled", func() bool {
@@ -42,12 +42,14 @@ func (c *cluster) awaitGivingUp(late *server) {
 		c.stop(late)
 		return
 	}
-	select {
-	case <-late.life.Load().done:
-		late.life.Store(nil)
-	case <-time.After(time.Minute):
-		c.t.Fatal("it runs on with the abandoned history")
+	c.eventually("those that went back stood by", func() bool { return slices.ContainsFunc(c.except(late), c.standsBy) })
+	c.expectSilence()
+	if c.standsBy(late) {
+		c.t.Fatal("it gave up the later history unasked")
 	}
+	c.stop(late)
+	_, err := c.restore()
+	c.must(err)
 }
 
 // restoreAllBut puts the other servers and the witness back to before some changes and elections, and has them confirm a new change.

@@ -81,8 +81,10 @@ type Witness struct {
 	latest atomic.Pointer[testimony]
 	self   atomic.Pointer[self]
 	// met has the names of the servers that this process has heard from while they ran.
-	met     sync.Map
-	format1 format1Ledger
+	met sync.Map
+	// metBoots has the heardBoots of each server, by name.
+	metBoots sync.Map
+	format1  format1Ledger
 
 	mu sync.Mutex
 	// news is what the waiting calls have brought. One save takes it all, since a queue of
@@ -110,6 +112,9 @@ func (w *Witness) Heard() map[string]uint64 { return w.latest.Load().Marks }
 
 func (w *Witness) exchange(ctx context.Context, told *statement) (*statement, error) {
 	ctx = wire.Lasting(ctx) // the teller leaves once enough others have answered, and one more witness is still worth having
+	if told.Abandons && w.ranThrough(told.Teller, told.Recorded.Boot) {
+		told = &statement{Asker: told.Asker} // the teller is to stand by
+	}
 	w.addNews(told)
 	defer w.dropNews(told)
 	known, err := w.update(ctx, func(next *testimony) bool {

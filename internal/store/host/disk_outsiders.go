@@ -15,7 +15,7 @@ import (
 // A server may be put back together with all its witnesses, as the machines of one fixed set are. So where some servers have no seat,
 // each keeps the marks in the others' reports, and a start asks those that have none: see witness/outsiders.go.
 //
-// An outsider that a start did not wait for shows its mark in every envelope, and takes nothing from the new boot until that has
+// An outsider that a start did not wait for, or a witness that has run on, shows its mark in every envelope, and takes nothing from the new boot until that has
 // judged the mark. A server that has lost it stands by, however long it has been serving.
 
 // overhearing is a node's share of this. It belongs to the loop.
@@ -70,7 +70,7 @@ func (n *node) reportedMark() uint64 {
 	return n.mark.Load()
 }
 
-// overhear notes the marks in a report of this node's incarnation, which has passed passesOutsider.
+// overhear notes the marks in a report of this node's incarnation, which has passed passesUpheld.
 func (n *node) overhear(from *peer, mark uint64, recorded witness.Mark) {
 	if !n.hasBooted() || mark == 0 {
 		return
@@ -78,40 +78,49 @@ func (n *node) overhear(from *peer, mark uint64, recorded witness.Mark) {
 	if mark > max(n.unsavedMarks[from.name], n.panel.Own.Heard()[from.name]) {
 		n.unsavedMarks[from.name] = mark
 	}
-	if _, isSeated := n.panel.Own.View().Seen[from.name]; !isSeated && recorded.Count > 0 && recorded != n.panel.Own.Overheard(from.name) {
+	if _, isSeated := n.panel.Own.View().Seen[from.name]; !isSeated && recorded.Count > 0 && recorded != n.panel.Own.Upheld(from.name) {
 		n.unsavedRecorded[from.name] = recorded
 	}
 }
 
-// overheardOf returns the mark that the peer is to judge, or zero. A server that has not judged its own disk shows none.
-func (n *node) overheardOf(p *peer) witness.Mark {
+// upheldOf returns the mark that the peer is to judge, or zero. A server that has not judged its own disk shows none.
+func (n *node) upheldOf(p *peer) witness.Mark {
 	if !n.hasBooted() {
 		return witness.Mark{}
 	}
 	if mark, isNewer := n.unsavedRecorded[p.name]; isNewer {
 		return mark
 	}
-	return n.panel.Own.Overheard(p.name)
+	return n.panel.Own.Upheld(p.name)
 }
 
-// passesOutsider judges the mark that an envelope shows, and reports whether neither server can have lost what the other has overheard.
-func (n *node) passesOutsider(from *peer, e *envelope) bool {
-	if own := n.panel.Own; own.Abandons(e.Overheard) && e.Incarnation == n.incarnation.Load() {
-		n.standByFor(from)
-	} else if own.OwnMark().Boot != 0 {
-		from.reached = e.Overheard
+// passesUpheld judges the mark that an envelope shows, and reports whether neither server can have lost what the other upholds.
+func (n *node) passesUpheld(e *envelope) bool {
+	own, from := n.panel.Own, n.peer(e.From)
+	if e.Incarnation != n.incarnation.Load() {
+		return true // a restore has made one side's marks void
 	}
-	last := n.overheardOf(from)
-	return !n.wentBack && (last.Count == 0 || e.Recorded.Boot == 0 || e.Recorded.Boot == last.Boot || e.Reached == last)
+	if own.Abandons(e.Upheld) {
+		n.standByFor(e.Addr)
+	}
+	if n.wentBack || from == nil {
+		return !n.wentBack
+	}
+	if own.OwnMark().Boot != 0 {
+		from.reached = e.Upheld
+	}
+	own.MeetBoot(from.name, e.Recorded.Boot)
+	last := n.upheldOf(from)
+	return last.Count == 0 || e.Recorded.Boot == 0 || e.Recorded.Boot == last.Boot || e.Reached == last
 }
 
 // standByFor has the node start again on a disk that is known to be old.
-func (n *node) standByFor(knowing *peer) {
+func (n *node) standByFor(knowing string) {
 	if n.wentBack {
 		return
 	}
 	n.wentBack = true
-	n.Log.Error("another server has seen changes that this one has lost, so it was put back together with its witnesses, and stops serving", "server", knowing.name)
+	n.Log.Error("another server has seen changes that this one has lost, so it was put back together with its witnesses, and stops serving", "addr", knowing)
 	n.work(func() error {
 		defer n.post(func() { n.restarting = true })
 		return n.disk.Log.Set(wentBackKey, disk.Encode(disk.Numbers{1}), pebble.Sync)

@@ -8,7 +8,7 @@ package host
 //	j                              whether the restore that began that incarnation has yet to finish
 //	g                              whether what is kept beside the note has a gap: see disk_gap.go
 //	n                              the mark of the last start that the note has seen
-//	w                              whether an outsider has shown that the disk went back: see disk_outsiders.go
+//	w                              whether another server has shown that the disk went back: see disk_outsiders.go
 //	x 0 or 1                       the servers that attestations may be doing without: see disk_seats.go
 //	r                              the newest roster
 //	a                              the founders' addresses, as described when it was saved

@@ -54,9 +54,9 @@ type envelope struct {
 	WholeView bool
 	// Renumbered goes with the whole view, and has the servers that have changed their own addresses.
 	Renumbered []roster.Server
-	// Recorded is the sender's last recorded mark. Overheard is the receiver's, if the sender is an outsider,
-	// and Reached the last such mark from the receiver that is in the sender's lineage. See disk_outsiders.go.
-	Recorded, Overheard, Reached witness.Mark
+	// Recorded is the sender's last recorded mark. Upheld is one of the receiver's, which must stand by if it has lost that.
+	// Reached is the last such mark from the receiver that is in the sender's lineage. See disk_outsiders.go.
+	Recorded, Upheld, Reached witness.Mark
 }
 
 // A holding says where a replica's log ends.

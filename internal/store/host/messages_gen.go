@@ -1109,9 +1109,9 @@ func (z *envelope) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Recorded")
 		return
 	}
-	o, err = z.Overheard.MarshalMsg(o)
+	o, err = z.Upheld.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Overheard")
+		err = msgp.WrapError(err, "Upheld")
 		return
 	}
 	o, err = z.Reached.MarshalMsg(o)
@@ -1362,9 +1362,9 @@ func (z *envelope) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Overheard.UnmarshalMsg(bts)
+		bts, err = z.Upheld.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Overheard")
+			err = msgp.WrapError(err, "Upheld")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1414,7 +1414,7 @@ func (z *envelope) Msgsize() (s int) {
 	for za0003 := range z.Renumbered {
 		s += z.Renumbered[za0003].Msgsize()
 	}
-	s += z.Recorded.Msgsize() + z.Overheard.Msgsize() + z.Reached.Msgsize()
+	s += z.Recorded.Msgsize() + z.Upheld.Msgsize() + z.Reached.Msgsize()
 	return
 }
 

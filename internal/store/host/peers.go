@@ -211,7 +211,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 	e := &envelope{Founding: n.fingerprint, From: n.self, Messages: to.outbox, Report: news, Attested: n.untold, Origin: uint64(n.Origin())}
 	view := n.panel.Own.View()
 	e.Incarnation, e.Seen = n.incarnation.Load(), view.Seen[to.name]
-	e.Recorded, e.Overheard, e.Reached = n.panel.Own.OwnMark(), n.overheardOf(to), to.reached
+	e.Recorded, e.Upheld, e.Reached = n.panel.Own.OwnMark(), n.upheldOf(to), to.reached
 	e.WholeView = !to.up || news != nil && n.now%second == 0
 	if e.WholeView {
 		e.View, e.Renumbered = view, n.roster.Renumbered()
@@ -275,7 +275,7 @@ func (n *node) receive(e *envelope, back *wire.Back) {
 	}
 	n.hearOfIncarnation(e)
 	n.hearOfAddresses(e.Renumbered)
-	if !n.sharesHistory(e) {
+	if !n.passesUpheld(e) || !n.sharesHistory(e) {
 		return
 	}
 	if e.Roster != nil {
@@ -284,9 +284,6 @@ func (n *node) receive(e *envelope, back *wire.Back) {
 	from := n.peer(e.From)
 	// A server that was removed has the ID of any other that has been added under its name.
 	if from == nil || e.Addr != "" && e.Addr != from.addr && e.RosterVersion < n.roster.Version {
-		return
-	}
-	if !n.passesOutsider(from, e) {
 		return
 	}
 	if view := n.panel.Own.View(); e.WholeView {
