@@ -43,6 +43,7 @@ func (c *cluster) awaitGivingUp(late *server) {
 		return
 	}
 	c.eventually("those that went back stood by", func() bool { return slices.ContainsFunc(c.except(late), c.standsBy) })
+	time.Sleep(10 * time.Second) // each hears of it as its own connection comes back
 	c.expectSilence()
 	if c.standsBy(late) {
 		c.t.Fatal("it gave up the later history unasked")
