@@ -14,7 +14,7 @@ import (
 // they keep no lineage, so neither side could tell a mark of an abandoned history from a later one.
 //
 // A start cannot wait for them all. So they also keep each server's last recorded mark, which names its boot, and show that to its next boot.
-// So does a metadata server with a seat, if its process has run since before that boot. It never gives that history up.
+// So does a metadata server with a seat, if its process has heard that mark. It never gives that history up.
 
 // Overhear records what servers have reported of themselves in that incarnation: the marks on their disks, and the recorded ones.
 // One of those that names another boot than the last must follow that boot's verdict on the last.
@@ -33,38 +33,47 @@ func (w *Witness) Overhear(ctx context.Context, incarnation uint64, marks map[st
 	return err
 }
 
+type heardMark struct {
+	incarnation uint64
+	Mark
+}
+
+// Hear notes a server's report of its last recorded mark. As with Overhear, a new boot must first have judged the last.
+func (w *Witness) Hear(incarnation uint64, server string, recorded Mark) {
+	if recorded.Count > 0 && recorded != w.lastHeard(server) {
+		w.heard.Store(server, heardMark{incarnation, recorded})
+	}
+}
+
+func (w *Witness) lastHeard(server string) Mark {
+	stored, _ := w.heard.Load(server)
+	if last, _ := stored.(heardMark); last.incarnation == w.Incarnation() {
+		return last.Mark
+	}
+	return Mark{}
+}
+
 // Upheld returns the recorded mark without which the server must stand by, or zero.
 func (w *Witness) Upheld(server string) Mark {
-	known := w.latest.Load()
-	switch seen, isSeated := known.Seen[server]; {
-	case known.Abandoned, isSeated && !w.ranThrough(server, w.bootsOf(server).last):
+	if w.IsAbandoned() {
 		return Mark{}
-	case isSeated:
-		return seen
+	}
+	return cmp.Or(w.lastHeard(server), w.Overheard(server))
+}
+
+// Overheard returns the server's last recorded mark as it was saved, if this witness has no seat.
+func (w *Witness) Overheard(server string) Mark {
+	known := w.latest.Load()
+	if _, isSeated := known.Seen[server]; isSeated {
+		return Mark{}
 	}
 	return known.Overheard[server]
 }
 
-// heardBoots are the first and the last of a server's that this process has heard running.
-type heardBoots struct{ first, last uint64 }
-
-func (w *Witness) bootsOf(server string) heardBoots {
-	stored, _ := w.metBoots.Load(server)
-	heard, _ := stored.(heardBoots)
-	return heard
-}
-
-// MeetBoot notes that another server is running in that boot. It is for one goroutine.
-func (w *Witness) MeetBoot(server string, id uint64) {
-	if heard := w.bootsOf(server); id != 0 && id != heard.last {
-		w.metBoots.Store(server, heardBoots{cmp.Or(heard.first, id), id})
-	}
-}
-
-// ranThrough reports whether this is a running metadata server, which has heard the other in an earlier boot than that one.
-func (w *Witness) ranThrough(server string, boot uint64) bool {
-	first := w.bootsOf(server).first
-	return first != 0 && first != boot && w.self.Load() != nil
+// upholdsAgainst reports whether this process has heard another boot of the server, which that one has yet to answer for.
+func (w *Witness) upholdsAgainst(server string, boot uint64) bool {
+	last := w.lastHeard(server)
+	return last.Count > 0 && last.Boot != boot
 }
 
 // OwnMark returns the last recorded mark of this witness's own server. It is zero before SpeakFor, and has only its boot at first.

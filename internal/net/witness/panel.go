@@ -117,6 +117,7 @@ func (p *Panel) Forget(ctx context.Context) error {
 	if p.IsAbandoned() {
 		p.known.Marks = map[string]uint64{p.name: p.Highest()}
 	}
+	p.Own.heard.Clear()
 	_, err := p.Own.update(ctx, func(t *testimony) bool {
 		had := t.Abandoned || len(t.Seen) > 0 || len(t.Overheard) > 0
 		if p.abandoned && !t.Abandoned {

@@ -82,8 +82,8 @@ type Witness struct {
 	self   atomic.Pointer[self]
 	// met has the names of the servers that this process has heard from while they ran.
 	met sync.Map
-	// metBoots has the heardBoots of each server, by name.
-	metBoots sync.Map
+	// heard has the last heardMark that each server has reported to this process, by name.
+	heard sync.Map
 	format1  format1Ledger
 
 	mu sync.Mutex
@@ -112,7 +112,7 @@ func (w *Witness) Heard() map[string]uint64 { return w.latest.Load().Marks }
 
 func (w *Witness) exchange(ctx context.Context, told *statement) (*statement, error) {
 	ctx = wire.Lasting(ctx) // the teller leaves once enough others have answered, and one more witness is still worth having
-	if told.Abandons && w.ranThrough(told.Teller, told.Recorded.Boot) {
+	if told.Abandons && w.upholdsAgainst(told.Teller, told.Recorded.Boot) {
 		told = &statement{Asker: told.Asker} // the teller is to stand by
 	}
 	w.addNews(told)

@@ -72,13 +72,16 @@ func (n *node) reportedMark() uint64 {
 
 // overhear notes the marks in a report of this node's incarnation, which has passed passesUpheld.
 func (n *node) overhear(from *peer, mark uint64, recorded witness.Mark) {
-	if !n.hasBooted() || mark == 0 {
+	if !n.hasBooted() {
+		return
+	}
+	if n.panel.Own.Hear(n.incarnation.Load(), from.name, recorded); mark == 0 {
 		return
 	}
 	if mark > max(n.unsavedMarks[from.name], n.panel.Own.Heard()[from.name]) {
 		n.unsavedMarks[from.name] = mark
 	}
-	if _, isSeated := n.panel.Own.View().Seen[from.name]; !isSeated && recorded.Count > 0 && recorded != n.panel.Own.Upheld(from.name) {
+	if _, isSeated := n.panel.Own.View().Seen[from.name]; !isSeated && recorded.Count > 0 && recorded != n.panel.Own.Overheard(from.name) {
 		n.unsavedRecorded[from.name] = recorded
 	}
 }
@@ -87,9 +90,6 @@ func (n *node) overhear(from *peer, mark uint64, recorded witness.Mark) {
 func (n *node) upheldOf(p *peer) witness.Mark {
 	if !n.hasBooted() {
 		return witness.Mark{}
-	}
-	if mark, isNewer := n.unsavedRecorded[p.name]; isNewer {
-		return mark
 	}
 	return n.panel.Own.Upheld(p.name)
 }
@@ -109,7 +109,6 @@ func (n *node) passesUpheld(e *envelope) bool {
 	if own.OwnMark().Boot != 0 {
 		from.reached = e.Upheld
 	}
-	own.MeetBoot(from.name, e.Recorded.Boot)
 	last := n.upheldOf(from)
 	return last.Count == 0 || e.Recorded.Boot == 0 || e.Recorded.Boot == last.Boot || e.Reached == last
 }
