@@ -27,6 +27,10 @@ type Caller struct {
 	Groups func() []uint32
 	// UserNamespace finds what api.Caller has under that name. It may be nil.
 	UserNamespace func() *api.UserNamespace
+	// Overlay, if not nil, is asked after a refusal whether an overlay makes the call with its mounter's capabilities.
+	Overlay interface {
+		MountersNamespace(uid uint32) *api.UserNamespace
+	}
 	// IsLimited says that even as root it has only what UserNamespace gives. It is for requests that the kernel has not checked.
 	IsLimited bool
 	// Thread is its number on this machine, or 0.
@@ -57,6 +61,9 @@ func as(who Caller, sent *api.Caller, attempt func() error) error {
 		return err
 	}
 	sent.UserNamespace = who.userNamespace()
+	if sent.UserNamespace == nil && who.Overlay != nil && who.UID != 0 && !who.IsLimited {
+		sent.UserNamespace = who.Overlay.MountersNamespace(who.UID)
+	}
 	if sent.UserNamespace == nil {
 		return err
 	}

@@ -36,11 +36,15 @@ func (t Thread) Read(call Call, inode uint64) (_ Read, seen bool) {
 
 // readBuffers returns nil if the call is not seen to be a read.
 func (t Thread) readBuffers(call Call) ([]struct{ Address, Length uint64 }, error) {
+	return t.buffersOf(call, 8)
+}
+
+func (t Thread) buffersOf(call Call, word int) ([]struct{ Address, Length uint64 }, error) {
 	switch call.Number {
 	case unix.SYS_READ, unix.SYS_PREAD64:
 		return []struct{ Address, Length uint64 }{{call.Args[1], call.Args[2]}}, nil
 	case unix.SYS_READV, unix.SYS_PREADV, unix.SYS_PREADV2:
-		return t.vector(call.Args[1], call.Args[2], 8)
+		return t.vector(call.Args[1], call.Args[2], word)
 	}
 	return nil, nil
 }
@@ -116,7 +120,8 @@ func (table mapTable) shared() (maps []sharedMap) {
 // MappedTargets returns where a read of the inode puts the bytes at that offset, as far as that is in shared maps of files on the chosen devices.
 // It returns none for a call that is not a read of the inode.
 func (t Thread) MappedTargets(call Call, inode, offset uint64, data []byte, chosen func(device uint64) bool) (mapped []Target, _ error) {
-	buffers, err := t.readBuffers(call)
+	call, word := call.asRead()
+	buffers, err := t.buffersOf(call, word)
 	if buffers == nil || t.arePrivate(buffers) {
 		return nil, err
 	}

@@ -38,6 +38,17 @@ func (c *Caller) UserNamespace() *api.UserNamespace {
 	return c.Privileges()
 }
 
+// MountersNamespace returns nil unless an overlay makes the request as the user who mounted it, for another user in a container.
+// Nothing shows the mounter's capabilities, but the kernel has judged the request by them already. They reach the users of the container.
+func (c *Caller) MountersNamespace(uid uint32) *api.UserNamespace {
+	if users := c.userMap(); len(users) == 0 || bytes.Equal(users, ownUsers()) || c.HasUser(uid) || !c.Stack().IsOverlays() {
+		return nil
+	}
+	namespace := c.Privileges()
+	namespace.Capabilities |= 1 << unix.CAP_DAC_OVERRIDE
+	return namespace
+}
+
 // lacksCapabilities reports whether the thread is seen to have none in effect. That takes no look in /proc.
 func (t Thread) lacksCapabilities() bool {
 	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3, Pid: int32(t)}

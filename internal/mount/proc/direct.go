@@ -3,6 +3,8 @@ package proc
 import (
 	"os"
 	"slices"
+	"strconv"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -25,25 +27,58 @@ func MapsOf(process Thread, file File) (Maps, Answer) {
 }
 
 // HasStorableMap reports whether any process that is not hidden may have a shared map of the file that was made through a descriptor open for writing.
-// It waits for each that is in mmap(2), as reading its command line does on every kernel.
 func HasStorableMap(file File) bool {
 	return slices.ContainsFunc(UserProcesses(), func(process Thread) bool {
 		found := process.askLiving(func(living Thread) Answer {
-			living.read("cmdline")
-			table, err := living.awaitMaps()
-			if err != nil {
+			if living.awaitMmap(file) {
+				return Yes
+			}
+			maps, known := living.sharedMaps(0)
+			if !known {
 				return Unknown
 			}
-			return answer(slices.ContainsFunc(table.shared(), func(m sharedMap) bool {
+			return answer(slices.ContainsFunc(maps, func(m sharedMap) bool {
 				if m.File != file {
 					return false
 				}
-				link, err := os.Lstat(table.link(m))
+				link, err := os.Lstat(mapTable{living: living}.link(m))
 				return err != nil || link.Mode()&unix.S_IWUSR != 0
 			}))
 		})
 		return found == Yes || found == Unknown && !process.IsHidden()
 	})
+}
+
+// awaitMmap returns once no mmap(2) that the process is in can still add a storable map of the file. It reports whether one is seen to be about to.
+//
+// Reading the command line waits for such a call on every kernel. But that may in turn wait for a page that the asker is loading.
+// It then holds the lock of the maps, so no other is under way, and its own arguments tell what it will add.
+func (t Thread) awaitMmap(file File) (adds bool) {
+	const pause = 2 * time.Millisecond
+	passed := make(chan struct{})
+	go func() {
+		t.read("cmdline")
+		close(passed)
+	}()
+	for {
+		select {
+		case <-passed:
+			return false
+		case <-time.After(pause):
+		}
+		for _, thread := range threadsOf(strconv.Itoa(int(t))) {
+			call, _, _ := thread.BlockedIn()
+			if call.Number != unix.SYS_MMAP || !thread.AwaitsPage() || !Stack(thread.read("stack")).has(" fuse_file_mmap") {
+				continue
+			}
+			d, found := thread.Descriptor(uint32(call.Args[4]))
+			flags, err := d.flags()
+			again, _, _ := thread.BlockedIn()
+			if again == call {
+				return !found || err != nil || d.File == file && flags&unix.O_ACCMODE != unix.O_RDONLY && call.Args[3]&unix.MAP_SHARED != 0
+			}
+		}
+	}
 }
 
 // PageOut unmaps the pages that no other process has mapped, as a shortage of memory would.

@@ -137,7 +137,7 @@ func (t Thread) openMaps() (int, error) {
 // writableMaps returns the shared ones.
 func (t Thread) writableMaps() (maps []sharedMap, known bool) {
 	found := t.askLiving(func(living Thread) Answer {
-		if maps, known = living.ownWritableMaps(); !known {
+		if maps, known = living.sharedMaps(queryWritable); !known {
 			return Unknown
 		}
 		return No
@@ -145,15 +145,15 @@ func (t Thread) writableMaps() (maps []sharedMap, known bool) {
 	return maps, found != Unknown
 }
 
-// ownWritableMaps asks for just those where it can, which takes a tenth of the time.
-func (t Thread) ownWritableMaps() (maps []sharedMap, known bool) {
+// sharedMaps is for a living thread, and only is 0 or queryWritable. It asks for just those where it can, which takes a tenth of the time.
+func (t Thread) sharedMaps(only uint64) (maps []sharedMap, known bool) {
 	fd, err := t.openMaps()
 	if err != nil {
 		return nil, false
 	}
 	defer unix.Close(fd)
 	for address := uint64(0); ; {
-		switch q, errno := queryMap(fd, address, queryWritable|queryShared|queryOrNext|queryFileBacked); errno {
+		switch q, errno := queryMap(fd, address, only|queryShared|queryOrNext|queryFileBacked); errno {
 		case 0:
 			maps, address = append(maps, sharedMap{File{unix.Mkdev(q.major, q.minor), q.inode}, q.from, q.to, q.offset}), q.to
 		case unix.ENOENT, unix.ESRCH:
@@ -162,7 +162,7 @@ func (t Thread) ownWritableMaps() (maps []sharedMap, known bool) {
 			var lines strings.Builder
 			all := string(t.read("maps"))
 			for line := range strings.Lines(all) {
-				if _, rest, _ := strings.Cut(line, " "); len(rest) > 3 && rest[1] == 'w' {
+				if _, rest, _ := strings.Cut(line, " "); only == 0 || len(rest) > 3 && rest[1] == 'w' {
 					lines.WriteString(line)
 				}
 			}

@@ -88,7 +88,7 @@ func (r *Reader) look() Sources {
 		text := glance(thread.path("syscall"))
 		call, _ := parseCall([]byte(text))
 		s.submitting = s.submitting || call.Number == unix.SYS_IO_SUBMIT
-		if call.IsRead() && r.pins(thread, call) || strings.HasPrefix(text, "running") && found().foreign {
+		if read, _ := call.asRead(); read.IsRead() && r.pins(thread, read) || strings.HasPrefix(text, "running") && found().foreign {
 			s.reading = append(s.reading, thread)
 		}
 		// A ring's counts can mislead, but its read of a FUSE file keeps a thread waiting.
@@ -211,7 +211,8 @@ func (s Sources) MayBeReadInto(ms Maps) bool {
 	}
 	return slices.ContainsFunc(s.reading, func(t Thread) bool {
 		call, running, _ := t.BlockedIn()
-		buffers, _ := t.readBuffers(call)
+		call, word := call.asRead()
+		buffers, _ := t.buffersOf(call, word)
 		return running || call.IsRead() && buffers == nil || slices.ContainsFunc(buffers, func(b struct{ Address, Length uint64 }) bool {
 			return slices.ContainsFunc(ms.ranges, func(m sharedMap) bool { return b.Address < m.to && m.from < b.Address+b.Length })
 		})
