@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/paddockfs/paddock/internal/store/host"
 )
 
 // onThreeSets is onTwoSets with one more.
@@ -113,7 +115,7 @@ func TestServersThatWentBackStandByWheneverAnOutsiderIsHeard(t *testing.T) {
 		c.start(wiser...)
 		time.Sleep(10 * time.Second)
 		if len(c.config.Sets) > 0 && slices.ContainsFunc(back, c.standsBy) {
-			_, err := c.restore()
+			_, err := host.Restore(within(t, 20*time.Second), c.admin, c.founders(), host.RestoreOptions{KeepLaterSets: true})
 			c.must(err)
 		}
 		c.expect(key(0, "k"), want)
