@@ -57,6 +57,13 @@ func (f file) Place() (path, mountPoint, mountRoot string) {
 	return "/srv/arenas", "/srv", "/"
 }
 
+func (f file) Identity() uint64 {
+	if f.unmounted {
+		return 2
+	}
+	return 1
+}
+
 // A device is a disk that lends room only in whole chunks.
 type device struct {
 	*memdisk.Disk

@@ -75,6 +75,28 @@ func TestBareMountPointsTakeNoFileOfAFilesystemThatHasNone(t *testing.T) {
 	}
 }
 
+func TestExactCopiesOnBareMountPointsTakeNoFile(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.publish(a, "before")
+		c.AwaitHealth()
+		disks := make([]func(), len(c.Blocks))
+		restartAll := func(meanwhile func(int, *BlockServer)) {
+			for i, server := range c.Blocks {
+				defer server.Kill()()
+				meanwhile(i, server)
+			}
+		}
+		restartAll(func(i int, server *BlockServer) { disks[i], server.unmounted = server.BackUp(), true })
+		time.Sleep(5 * time.Second)
+		written := inBackground(func() error { c.publish(a, "meanwhile"); return nil })
+		time.Sleep(10 * time.Second)
+		restartAll(func(i int, server *BlockServer) { disks[i](); server.unmounted = false })
+		<-written
+		c.expect(b, "before", "meanwhile")
+		c.AwaitHealth()
+	})
+}
+
 func TestAServerIsNotForgottenWhileOnlyMountPointsHaveItsCopies(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		c.AwaitHealth()

@@ -46,8 +46,8 @@ func (p *pass) tidy(m member) error {
 		}
 		err = p.changeServer(m.name, func(s *schema.BlockServer) {
 			if now := p.member(m.name); now.said.Boot == m.said.Boot && s.Judged == m.said.Boot {
+				now.noteDisk(s) // while s has the former File
 				s.Boot, s.File, s.Suspect = now.said.Boot, now.said.File, false
-				now.noteDisk(s)
 			}
 		})
 	}

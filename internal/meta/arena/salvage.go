@@ -19,6 +19,7 @@ func Salvaged(tx kv.Tx, leap kv.Leap) {
 	kv.ScanAll(tx, schema.BlockServers.In(paddock.Control), func(k kv.Key, value []byte) {
 		if record := schema.Decoded[schema.BlockServer](value); record != nil {
 			record.Boot, record.Judged, record.Suspect = 0, 0, true
+			record.File = 0 // a restore puts copies back on purpose
 			schema.Put(tx, k, record)
 		}
 	})

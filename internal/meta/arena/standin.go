@@ -29,7 +29,12 @@ const probation = 24 * time.Hour
 const tallyPause = time.Second
 
 func (m member) standsIn() bool {
-	return m.record.Disk != 0 && !m.hasDiskBack() && (m.record.StandIn || !m.sameDisk() || m.wentBack() || m.isUnchecked())
+	return m.record.Disk != 0 && !m.hasDiskBack() && (m.record.StandIn || !m.sameDisk() || m.wentBack() || m.isBareCopy() || m.isUnchecked())
+}
+
+// isBareCopy reports whether the server has started on a copy of its file that its disk would hide. No tally shows one that lacks nothing.
+func (m member) isBareCopy() bool {
+	return m.record.File != 0 && m.said.File != m.record.File && m.isBare()
 }
 
 // wentBack reports whether the server has started on an older copy of its disk.
