@@ -182,6 +182,13 @@ func newHandle(f *file, under *life, who Caller, flags int) *Handle {
 // Inode returns the number of the handle's file.
 func (h *Handle) Inode() paddock.Inode { return h.file.inode }
 
+// IsOnlyWriter reports whether the handle can write, and no other of its epoch can.
+func (h *Handle) IsOnlyWriter() bool {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	return h.draft != nil && len(h.draft.handles) == 1
+}
+
 // Attr returns the file's attributes as its reads see them. They may lag other mounts by a moment.
 func (h *Handle) Attr(ctx context.Context) (api.Attr, error) { return h.file.recent(ctx) }
 

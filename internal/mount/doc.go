@@ -20,6 +20,7 @@
 //	write_paged.go      whether one through the pages was killed before its end, and what the rest was
 //	write_synced.go     how one that must be synced is published before any of it is answered
 //	write_unseen.go     whether one by io_uring, io_submit(2) or a 32-bit program may have been cut short
+//	write_registered.go whether it is to a file that has no descriptor, and so no close
 //	write_killed.go     where the offset belongs after a call whose caller was killed
 //	write_copies.go     where a sendfile(2) or a copy_file_range(2) ends
 //	write_appends.go    whether it is an append

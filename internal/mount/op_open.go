@@ -47,6 +47,8 @@ type openFile struct {
 	wasFull     atomic.Bool // its last part
 	probing     atomic.Bool
 	unreachable atomic.Bool // to the last probe
+
+	descriptor atomic.Pointer[proc.Descriptor] // see write_registered.go
 }
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

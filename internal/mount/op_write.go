@@ -30,6 +30,9 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		fs.acls.modes.await(r.ctx, in.NodeId)
 	}
 	err := fs.write(&r, f, in, data)
+	if err == nil {
+		err = fs.closeIfUnflushed(&r, f)
+	}
 	f.record.Answering()
 	return uint32(len(data)), r.endChange(err)
 }

@@ -118,7 +118,7 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 		if !mayGoOn && !seemsCut || c.told.Load() || !replaceable && (!c.thread.IsDying() || c.rings == nil && c.thread.HasExited()) {
 			return false
 		}
-		seemsOver := c.ended || len(c.requests) == 0 && (c.hinted || c.rings.HaveGivenResult())
+		seemsOver := c.isOver() || len(c.requests) == 0 && c.rings.HaveGivenResult()
 		if seemsWhole := seemsOver && !seemsCut || c.rings.AreReaped() || c.program.SeemsToRun(); !seemsWhole {
 			return true
 		}
@@ -132,6 +132,9 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 	part.Call.Returned = func() bool { return returned() && !(c.thread.IsDying() && fs.probe(f)) }
 	return c, nil
 }
+
+// isOver reports whether no part can follow this one.
+func (c *unseenCall) isOver() bool { return c.ended || c.hinted && len(c.requests) == 0 }
 
 // seemsToFollow reports whether the part seems to begin a call, after one whose request was not found. That decides only how much is dropped, from a file that is then incomplete.
 func (c *unseenCall) seemsToFollow(last *unseenCall) bool {

@@ -125,6 +125,12 @@ func (d Descriptor) IsOpen() bool {
 	return err == nil && now.File == d.File
 }
 
+// Writes is IsOpen, and for writing.
+func (d Descriptor) Writes() bool {
+	flags, _ := d.flags()
+	return flags&unix.O_ACCMODE != unix.O_RDONLY && d.IsOpen()
+}
+
 // IsClosed reports whether it is seen to have been closed by a process that lives on.
 func (d Descriptor) IsClosed() bool {
 	return d.isSeen(func(d Descriptor) bool { return d.holder.hasClosed(uint32(d.number), d.Inode) })

@@ -1,0 +1,39 @@
+package mount
+
+import (
+	"slices"
+
+	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/proc"
+)
+
+// Only the close of a descriptor sends a FLUSH. A file that is registered with an io_uring needs no descriptor, and the
+// kernel reports its close, as a RELEASE, only once that has succeeded. So each write to such a file is published as a close would.
+
+// closeIfUnflushed is for a part that has been taken, so that the FLUSH of a descriptor which is seen comes after it.
+func (fs *filesystem) closeIfUnflushed(r *request, f *openFile) error {
+	if !r.asker().ServesRing() {
+		return nil
+	}
+	if c := f.unseen.Load(); c != nil && (c.proved || !c.isOver()) || fs.hasDescriptor(r, f) {
+		return nil
+	}
+	fs.between(r.inode, 0)
+	return f.FlushFor(r.ctx, func() client.Closer { return client.Listens })
+}
+
+// hasDescriptor reports whether the open file is known to have one. /proc tells only a descriptor's inode, so no other open file may be writing that.
+func (fs *filesystem) hasDescriptor(r *request, f *openFile) bool {
+	if !f.IsOnlyWriter() {
+		return false
+	}
+	if last := f.descriptor.Load(); last != nil && last.Writes() {
+		return true
+	}
+	all := proc.Process{PID: uint32(r.asker().Process())}.Descriptors(proc.File{Device: fs.number, Inode: uint64(r.inode)})
+	i := slices.IndexFunc(all, proc.Descriptor.Writes)
+	if i >= 0 {
+		f.descriptor.Store(&all[i])
+	}
+	return i >= 0
+}
