@@ -6,7 +6,7 @@ import (
 )
 
 // ErrPagesLeft means that the epoch must be left to expire.
-var ErrPagesLeft = errors.New("the mount's guard has yet to drop the kernel's pages")
+var ErrPagesLeft = errors.New("the kernel may still have pages of the mount's files")
 
 // end is the one way in which a mount ends, unless its process is killed. It stops lending, takes what was stored to maps,
 // has the pages dropped, and ends the connection. Only then may the epoch be given back, since that ends the grants and the delegations.
@@ -21,10 +21,18 @@ func (fs *filesystem) end() (err error) {
 		fs.device.EndSyncs()
 	}
 	fs.device.Close()
+	return errors.Join(err, fs.dropLastPages())
+}
+
+// awaitLastPages is for a mount whose connection has ended, or is ending.
+func (fs *filesystem) awaitLastPages() error {
 	select {
 	case <-fs.device.Guard.Done():
-		return err
 	case <-time.After(fs.client.Patience()):
-		return errors.Join(err, ErrPagesLeft)
+		return ErrPagesLeft
 	}
+	if fs.device.IsDeaf() && !fs.destroyed.Load() {
+		return fs.evictUnheard()
+	}
+	return nil
 }

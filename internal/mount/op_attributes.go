@@ -29,11 +29,11 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		out.Attr = lobbyAttr()
 		return fuse.OK
 	}
-	if v := fs.visitors.of(&in.InHeader); v != nil && (in.NodeId != fuse.FUSE_ROOT_ID || v.ofRoot) {
-		return fs.statVisited(v, &out.Attr)
-	} else if v != nil && v.root != nil {
-		out.Attr = *v.root
+	if v := fs.visitors.of(&in.InHeader); v != nil && v.top != nil && !v.ofRoot && uint64(fs.nodes.Inode(in.NodeId)) == v.top.Ino {
+		out.Attr = *v.top
 		return fuse.OK
+	} else if v != nil && (in.NodeId != fuse.FUSE_ROOT_ID || v.ofRoot) {
+		return fs.statVisited(v, &out.Attr)
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	fs.leases.Heard(r.thread())

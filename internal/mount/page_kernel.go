@@ -92,7 +92,9 @@ func (k kernel) Invalidate(inode paddock.Inode) {
 }
 
 func (k kernel) Sweep(inode paddock.Inode, offset, end uint64) {
-	k.device.DropPages(uint64(inode), offset, end)
+	if k.device.DropPages(uint64(inode), offset, end); k.device.Severed() {
+		_ = k.dropLastPages() // the notice may not have been heard, and a recall must not end before the pages have gone
+	}
 }
 
 func (k kernel) WriteBack(inode paddock.Inode) {

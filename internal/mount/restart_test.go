@@ -23,8 +23,9 @@ import (
 type ending func(*cluster.Process, string)
 
 var endings = map[string]ending{
-	"SIGTERM": func(p *cluster.Process, _ string) { p.Signal(syscall.SIGTERM) },
-	"SIGKILL": func(p *cluster.Process, _ string) { p.Signal(syscall.SIGKILL) },
+	"SIGTERM":  func(p *cluster.Process, _ string) { p.Signal(syscall.SIGTERM) },
+	"SIGKILL":  func(p *cluster.Process, _ string) { p.Signal(syscall.SIGKILL) },
+	"an abort": func(_ *cluster.Process, point string) { unix.Unmount(point, unix.MNT_FORCE) },
 }
 
 // supervise starts mount1 as its unit does.

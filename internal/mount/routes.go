@@ -20,7 +20,7 @@ import (
 // The best is a file handle, which takes no lock at all. But that needs a mount that is in its place, and a kernel that has the file in memory.
 // The other is a name in the lobby: a directory in the root that only visitors can find, and so nobody else can lock.
 // The way there takes the root's lock only if the kernel has let go of the lobby's name, as when memory is short.
-// To hold on to that name would keep the mount busy.
+// To hold on to that name would keep the mount busy. See routes_apart.go for a mount whose root cannot be reached.
 type route func(flags int) (fd int, err error)
 
 const (
@@ -32,13 +32,13 @@ const (
 	fuseHandleType = 0x81
 )
 
-// enterRoot makes the root the working directory of this thread alone, which tells openByHandle what filesystem is meant.
+// enter makes a directory of the filesystem the working one of this thread alone, which tells openByHandle what filesystem is meant.
 // The thread may take a while to end, and keeps the mount busy unless it leaves.
-func (fs *filesystem) enterRoot() (leave func(), err error) {
+func (fs *filesystem) enter(top string) (leave func(), err error) {
 	if err := unix.Unshare(unix.CLONE_FS); err != nil {
 		return nil, err
 	}
-	if err := unix.Chdir(fs.mountpoint); err != nil {
+	if err := unix.Chdir(top); err != nil {
 		return nil, err
 	}
 	leave = func() { unix.Chdir("/") }
@@ -51,11 +51,11 @@ func (fs *filesystem) enterRoot() (leave func(), err error) {
 	return leave, nil
 }
 
-// heldRoot returns the attributes that the kernel holds for the root, or nil if it has none or the mount is not in its place.
-func (fs *filesystem) heldRoot() *fuse.Attr {
+// heldDir returns the attributes that the kernel holds for a directory, or nil if it has none or the path leads to none of this filesystem.
+func (fs *filesystem) heldDir(path string) *fuse.Attr {
 	var held unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, fs.mountpoint, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &held)
-	if err != nil || unix.Mkdev(held.Dev_major, held.Dev_minor) != fs.number || held.Size == 0 {
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &held)
+	if err != nil || unix.Mkdev(held.Dev_major, held.Dev_minor) != fs.number || held.Size == 0 || held.Mode&unix.S_IFMT != unix.S_IFDIR {
 		return nil
 	}
 	root := &fuse.Attr{Ino: held.Ino, Size: held.Size, Blocks: held.Blocks, Blksize: held.Blksize, Mode: uint32(held.Mode), Nlink: held.Nlink,

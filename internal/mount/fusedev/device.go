@@ -123,6 +123,7 @@ type Device struct {
 	withdrawals withdrawals
 	retrievals  retrievals
 	stopped     chan struct{} // closed once Serve reads no more
+	deaf        atomic.Bool
 	// reservesName leaves reservedName to go-fuse, for a process that must poll its own mount.
 	reservesName bool
 }
@@ -206,6 +207,9 @@ func (d *Device) Severed() bool {
 	return severed
 }
 
+// IsDeaf reports whether the kernel has ended the connection, and has taken no notice since. It is known once the guard is done.
+func (d *Device) IsDeaf() bool { return d.deaf.Load() }
+
 // Close ends the connection wherever it is mounted. Every call on it fails from then on.
 func (d *Device) Close() {
 	d.file.Close()
@@ -247,6 +251,7 @@ func (d *Device) Serve() error {
 func (d *Device) whyStopped(buffer []byte) (err error) {
 	d.raw.Control(func(fd uintptr) { _, err = syscall.Read(int(fd), buffer) })
 	if errors.Is(err, syscall.ENODEV) || errors.Is(err, syscall.ECONNABORTED) {
+		d.deaf.Store(!d.ForgetAttributes(fuse.FUSE_ROOT_ID))
 		return nil
 	}
 	return fmt.Errorf("reading /dev/fuse: %w", err)

@@ -101,16 +101,26 @@ type sharedMap struct {
 	from, to, offset uint64
 }
 
-func (table mapTable) shared() (maps []sharedMap) {
+func (table mapTable) shared() []sharedMap {
+	return table.having("s ", func(_ File, permissions string) bool { return strings.HasSuffix(permissions, "s") })
+}
+
+// on returns the private maps of the device's files too.
+func (table mapTable) on(device uint64) []sharedMap {
+	return table.having(fmt.Sprintf(" %02x:%02x ", unix.Major(device), unix.Minor(device)), func(file File, _ string) bool { return file.Device == device })
+}
+
+// having parses only the lines that have the text.
+func (table mapTable) having(text string, chosen func(_ File, permissions string) bool) (maps []sharedMap) {
 	for line := range strings.Lines(table.text) {
-		if !strings.Contains(line, "s ") {
+		if !strings.Contains(line, text) {
 			continue
 		}
 		var m sharedMap
 		var major, minor uint32
 		var permissions string
 		fmt.Sscanf(line, "%x-%x %s %x %x:%x %d", &m.from, &m.to, &permissions, &m.offset, &major, &minor, &m.Inode)
-		if m.Device = unix.Mkdev(major, minor); strings.HasSuffix(permissions, "s") {
+		if m.Device = unix.Mkdev(major, minor); chosen(m.File, permissions) {
 			maps = append(maps, m)
 		}
 	}

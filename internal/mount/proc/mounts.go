@@ -2,6 +2,7 @@ package proc
 
 import (
 	"fmt"
+	"iter"
 	"os"
 	"path"
 	"slices"
@@ -59,24 +60,39 @@ func (m *Mounts) covered(device uint64) (covered []string) {
 
 // WayTo returns how this process gets to a path from the device's root, through a mount in any namespace.
 func (m *Mounts) WayTo(device uint64, target string) (way string, found bool) {
-	const number, root, mountpoint = 2, 3, 4
-	for _, table := range m.tables() {
-		for line := range strings.Lines(table.text) {
-			fields := strings.Split(line, " ")
-			if len(fields) <= mountpoint || fields[number] != deviceName(device) {
-				continue
-			}
-			top := path.Join("/proc", table.pid, "root", unescape(fields[mountpoint]))
-			rest, beneath := strings.CutPrefix(target+"/", strings.TrimSuffix(unescape(fields[root]), "/")+"/")
-			if !beneath {
-				continue
-			}
-			if there, _, err := Identify(top); err == nil && there == device {
-				return path.Join(top, rest), true
-			}
+	for mount := range m.Of(device) {
+		if rest, beneath := strings.CutPrefix(target+"/", strings.TrimSuffix(mount.Root, "/")+"/"); beneath && mount.isReached(device) {
+			return path.Join(mount.Way, rest), true
 		}
 	}
 	return "", false
+}
+
+// A Mount shows a device from Root down. Way leads this process to it, unless it is covered.
+type Mount struct {
+	Root, Way string
+	ReadOnly  bool
+}
+
+// Of yields the device's mounts in every namespace.
+func (m *Mounts) Of(device uint64) iter.Seq[Mount] {
+	const number, root, mountpoint, options = 2, 3, 4, 5
+	return func(yield func(Mount) bool) {
+		for _, table := range m.tables() {
+			for line := range strings.Lines(table.text) {
+				fields := strings.Split(line, " ")
+				if len(fields) > options && fields[number] == deviceName(device) &&
+					!yield(Mount{unescape(fields[root]), path.Join("/proc", table.pid, "root", unescape(fields[mountpoint])), strings.HasPrefix(fields[options], "ro")}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (m Mount) isReached(device uint64) bool {
+	there, _, err := Identify(m.Way)
+	return err == nil && there == device
 }
 
 // WorkingDir returns a path that leads to the thread's working directory.
