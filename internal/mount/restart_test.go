@@ -66,7 +66,7 @@ func shown(t *testing.T, f *os.File, pages []byte) string {
 }
 
 func TestEachEndOfAMountLeavesNoOldMapNoBarePlaceAndTheSameHold(t *testing.T) {
-	c := smallCluster(t, "--lease", "4s")
+	c := smallCluster(t, "--lease", "6s")
 	c.Stop("mount1")
 	put(t, c.Mount(2), "scene", nil)
 	process := supervise(t, c)
@@ -104,7 +104,7 @@ func TestEachEndOfAMountLeavesNoOldMapNoBarePlaceAndTheSameHold(t *testing.T) {
 }
 
 func TestAHoldOutlastsUnmountsAndRestartsUntilARelease(t *testing.T) {
-	c := smallCluster(t, "--mounts", "1", "--lease", "2s")
+	c := smallCluster(t, "--mounts", "1", "--lease", "6s")
 	epoch := c.Status().Live("mount1")
 	c.Kill("mount1")
 	clustertest.Eventually(t, "its lease has run out", func() bool { return c.Status().Fenced(epoch) })

@@ -46,8 +46,9 @@ func (fs *filesystem) wayApart(inode paddock.Inode, v *visit) string {
 		return ""
 	}
 	file := proc.File{Device: fs.number, Inode: uint64(inode)}
-	link, holder := proc.LinkTo(file, []proc.Thread{proc.Thread(fs.apart.holder.Load())})
+	link, _ := proc.LinkTo(file, []proc.Thread{proc.Thread(fs.apart.holder.Load())})
 	if link == "" {
+		var holder proc.Thread
 		link, holder = proc.LinkTo(file, proc.UserProcesses())
 		fs.apart.holder.Store(uint32(holder))
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/mount/guard"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // StartGuard must come before Serve, unless the filesystem drops no page and uses no outsider.
@@ -21,7 +22,7 @@ func (d *Device) StartGuard(log *slog.Logger) (err error) {
 // AsOutsider runs work on a thread of its own that does not have the device open, so that work may use the mount.
 // If the process is killed, the device closes with the other threads, and that wakes this one from whatever it waits for.
 func (d *Device) AsOutsider(work func() error) error {
-	return onDisposableThread(func() error {
+	return proc.OnDisposableThread(func() error {
 		if _, err := d.Guard.Leave(d.leave, false); err != nil {
 			return err
 		}
@@ -31,7 +32,7 @@ func (d *Device) AsOutsider(work func() error) error {
 
 // guarded gives send a descriptor on which a notice may sleep. See guard.Guard.Leave.
 func (d *Device) guarded(send func(fd uintptr)) error {
-	return onDisposableThread(func() error {
+	return proc.OnDisposableThread(func() error {
 		clone, err := d.Guard.Leave(d.leave, true)
 		if err == nil {
 			send(uintptr(clone))

@@ -6,7 +6,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"unsafe"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/mount/mountpoint"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // The kernel answers syncfs(2) and sync(2) by itself, with success, for a mount of type fuse. Since Linux 6.18 it
@@ -160,7 +160,7 @@ func mountOn(device *os.File, point, source string, words []string) error {
 			return fmt.Errorf("the option %s: %w", word, err)
 		}
 	}
-	if err := onDisposableThread(func() error { return createUnderAlias(context, device, source) }); err != nil {
+	if err := proc.OnDisposableThread(func() error { return createUnderAlias(context, device, source) }); err != nil {
 		return fmt.Errorf("making a filesystem on %s: %w", device.Name(), err)
 	}
 	mount, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, attributes)
@@ -227,19 +227,4 @@ func enterEmptyRoot() error {
 		return err
 	}
 	return unix.Chroot(".")
-}
-
-// onDisposableThread runs work on a thread that ends with it. That is never the main one, which cannot end, and which /proc/self shows.
-func onDisposableThread(work func() error) error {
-	done := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		if unix.Gettid() == unix.Getpid() {
-			defer runtime.UnlockOSThread()
-			done <- onDisposableThread(work)
-			return
-		}
-		done <- work()
-	}()
-	return <-done
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // Before Linux 6.18 no request tells of syncfs(2). But it ends by writing the dirty pages of the filesystem's block device,
@@ -58,7 +60,7 @@ func (d *Device) layTripwire(loop *os.File) (*tripwire, error) {
 	}
 	defer unix.Close(mount)
 	go t.serve()
-	return t, onDisposableThread(func() error { return back(loop, mount, fd) })
+	return t, proc.OnDisposableThread(func() error { return back(loop, mount, fd) })
 }
 
 // back gives the loop device the root of the mount. It must run on a thread of its own: see AsOutsider.

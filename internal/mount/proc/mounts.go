@@ -18,7 +18,7 @@ import (
 // namespaceLasts is how long a process is taken to stay in its mount namespace. To ask each of thousands takes a while.
 const namespaceLasts = time.Second
 
-// Mounts finds what is mounted on a filesystem, in each mount namespace that has a process.
+// Mounts finds what is mounted on a filesystem, in each mount namespace that has a process or whose file is mounted.
 type Mounts struct {
 	mu         sync.Mutex
 	namespaces map[string]string // by process
@@ -81,7 +81,7 @@ func (m *Mounts) Of(device uint64) iter.Seq[Mount] {
 		for _, table := range m.tables() {
 			for line := range strings.Lines(table.text) {
 				fields := strings.Split(line, " ")
-				if len(fields) > options && fields[number] == deviceName(device) &&
+				if table.pid != "" && len(fields) > options && fields[number] == deviceName(device) &&
 					!yield(Mount{unescape(fields[root]), path.Join("/proc", table.pid, "root", unescape(fields[mountpoint])), strings.HasPrefix(fields[options], "ro")}) {
 					return
 				}
@@ -98,7 +98,7 @@ func (m Mount) isReached(device uint64) bool {
 // WorkingDir returns a path that leads to the thread's working directory.
 func (t Thread) WorkingDir() string { return t.path("cwd") }
 
-// A mountTable is the text of a process's mountinfo.
+// A mountTable is the text of a process's mountinfo. Pid is empty if its namespace has none.
 type mountTable struct{ pid, text string }
 
 // tables returns one mount table for each namespace, that of this process first.
@@ -127,6 +127,9 @@ func (m *Mounts) tables() (tables []mountTable) {
 		if namespace, known := m.namespaces[name]; !known || !seen[namespace] {
 			process.askLiving(func(living Thread) Answer { return look(name, strconv.Itoa(int(living))) })
 		}
+	}
+	for _, table := range tables {
+		tables = append(tables, table.keptTables(seen)...)
 	}
 	return tables
 }
