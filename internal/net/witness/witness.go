@@ -83,8 +83,8 @@ type Witness struct {
 	// met has the names of the servers that this process has heard from while they ran.
 	met sync.Map
 	// heard has the last heardMark that each server has reported to this process, by name.
-	heard sync.Map
-	format1  format1Ledger
+	heard   sync.Map
+	format1 format1Ledger
 
 	mu sync.Mutex
 	// news is what the waiting calls have brought. One save takes it all, since a queue of
