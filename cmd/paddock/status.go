@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -43,7 +45,9 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			surveyed, foundLoss := make(chan *status, 1), make(chan bool, 1)
 			go func() { foundLoss <- console.foundLoss(command.Context()) }()
 			awaitsRepair := make(chan bool, 1)
-			go func() { awaitsRepair <- console.awaitsRepair(command.Context()) }()
+			askingPartitions, stopAsking := context.WithTimeout(command.Context(), leaderTimeout)
+			defer stopAsking()
+			go func() { awaitsRepair <- console.awaitsRepair(askingPartitions) }()
 			openBackup := make(chan *backupStatus, 1)
 			go func() {
 				open, _ := console.openBackup(command.Context(), leaderTimeout) // the survey reports a silent leader
@@ -68,6 +72,9 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			console.askVersions(inTime, status)
 			status.noteSlowServers(<-speeds)
 			blockMargin := <-margin
+			if len(status.leaderless()) > 0 { // those will not answer
+				time.AfterFunc(memberTimeout, stopAsking)
+			}
 			if <-awaitsRepair {
 				status.AwaitsRepair, blockMargin = true, &arena.Margin{}
 			}
@@ -100,10 +107,15 @@ func (c *console) foundLoss(ctx context.Context) bool {
 
 // awaitsRepair speaks for every partition, and the survey only for partition 0. The survey reports one that does not answer.
 func (c *console) awaitsRepair(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
-	defer cancel()
-	state, err := route.Call(ctx, c.router, paddock.Control, check.GetState, &wire.Empty{})
-	return err == nil && state.AwaitsRepair
+	awaits := false
+	c.router.Do(ctx, paddock.Control, func(ctx context.Context, leader *wire.Client) error {
+		state, err := check.GetState.Call(ctx, leader, &wire.Empty{})
+		if awaits = err == nil && state.AwaitsRepair; errors.Is(err, paddock.ErrNotServed) {
+			return nil // the leader is of level 1, and to ask again would not help
+		}
+		return err
+	})
+	return awaits
 }
 
 func (s *status) describe(w io.Writer, allMounts bool) {
