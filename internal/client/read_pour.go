@@ -36,12 +36,30 @@ func (s ReadState) IsOfSameWrites(later ReadState) bool {
 	return s == later
 }
 
+// An ExtentMap is a stretch of one publication. Its bytes can be read for some time after the file has lost them. The zero ExtentMap covers nothing.
+type ExtentMap struct {
+	window
+	size uint64
+}
+
+// ExtentMapAt returns the one that a read at the offset would use now, unless this mount has unpublished writes. It asks no server.
+func (h *Handle) ExtentMapAt(offset uint64) ExtentMap {
+	f := h.file
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if w, ok := f.windowAt(offset); ok && w.version == f.attr.Version && (f.draft == nil || len(f.draft.pieces) == 0) {
+		return ExtentMap{w, f.attr.Size}
+	}
+	return ExtentMap{}
+}
+
 // A Pouring is a read that may be too long to hold in memory.
 type Pouring struct {
 	From, To uint64
-	// Nothing is stored if the file ends before Least.
-	Least  uint64
-	Buffer []byte
+	// If the file ends before Least, Earlier is read instead. Nothing is stored unless that covers the range, and reaches Least.
+	Least   uint64
+	Earlier ExtentMap
+	Buffer  []byte
 	// Store is lent the bytes, a Buffer at most. It is given some places again if a writer overtakes the read.
 	Store func(offset uint64, data []byte) error
 }
@@ -69,6 +87,9 @@ func (h *Handle) Pour(ctx context.Context, p Pouring) (end uint64, err error) {
 		switch end = min(p.To, reply.Attr.Size); {
 		case end >= p.Least:
 			err = h.pourSteps(ctx, p, reply, stored)
+		case p.Earlier.size >= p.Least && p.Earlier.from <= p.From && p.Earlier.through >= min(p.To, p.Earlier.size):
+			earlier := &api.ExtentsReply{Attr: api.Attr{Size: p.Earlier.size}, Extents: p.Earlier.extents}
+			return min(p.To, p.Earlier.size), cmp.Or(h.pourSteps(ctx, p, earlier, stored), h.Err())
 		case len(stored) > 0:
 			return 0, fmt.Errorf("inode %d was truncated under a long read: %w", f.inode, paddock.ErrUnavailable)
 		}

@@ -98,3 +98,21 @@ func TestAPouredReadOfMoreExtentsThanFitInAReplyOutrunsAnAppender(t *testing.T) 
 		}
 	})
 }
+
+func TestAPouredReadThatATruncationHasOvertakenGivesTheEarlierPublication(t *testing.T) {
+	const size = 3 << 20
+	run(t, func(b bench) {
+		b.Must(b.Mounts[1].WriteFile("f", noise(size)))
+		ctx, h, got := b.Context(), b.create("f", os.O_RDWR), make([]byte, size)
+		_, err := h.ReadAt(ctx, got[:1<<20], 0)
+		b.Must(err)
+		earlier := h.ExtentMapAt(0)
+		_, err = h.Truncate(ctx, 100)
+		b.Must(err)
+		store := func(offset uint64, data []byte) error { copy(got[offset:], data); return nil }
+		end, err := h.Pour(ctx, client.Pouring{To: 2 * size, Least: 1 << 20, Earlier: earlier, Buffer: make([]byte, 1<<20), Store: store})
+		if err != nil || end != size || !bytes.Equal(got, noise(size)) {
+			t.Fatalf("the read ended at %d with %v", end, err)
+		}
+	})
+}

@@ -34,6 +34,8 @@ type readPart struct {
 	file  *openFile
 	end   uint64
 	state client.ReadState // that the file had before it
+	// extents are the file's as of the part. If it then shrinks below what the kernel has counted, the call is finished from those.
+	extents client.ExtentMap
 	// storedTo, if not 0, is where the call's bytes end, all of which are in its memory.
 	storedTo uint64
 	sums     partSums // see page_ringreads.go
@@ -58,7 +60,11 @@ func (fs *filesystem) readInOneState(r *request, f *openFile, into []byte, offse
 		fs.longReads.latest.Remove(r.thread())
 		return 0, errSourceChanged
 	}
-	n, err = fs.readDirect(r, f, into, offset)
+	for overtaken := true; overtaken; { // by a truncation, which leaves no extents from which to finish the call
+		n, err = fs.readDirect(r, f, into, offset)
+		part.extents = f.ExtentMapAt(offset)
+		overtaken = err == nil && n == len(into) && n >= maxPartPages && f.LastAttr().Size < offset+uint64(n)
+	}
 	if err == nil && follows && (last.storedTo != 0 || !last.state.LastedUntil(f.ReadState(uint32(r.thread())))) {
 		n, part.storedTo, err = fs.mendRead(r, &last, into, n)
 	}
@@ -103,14 +109,14 @@ func (fs *filesystem) mendRead(r *request, last *readPart, into []byte, n int) (
 	return len(into), storedTo, fs.reach(read.Targets(last.end, into), r.thread().Fetch)
 }
 
-// readAgain leaves the earlier parts alone if the file has shrunk below their end, since the kernel has counted them.
+// readAgain leaves the earlier parts alone if no publication that it can read reaches their end, since the kernel has counted them.
 func (fs *filesystem) readAgain(r *request, last readPart, read proc.Read) (end uint64, err error) {
 	return fs.pour(r, last, read.Start, read.Start+read.Length(), int64(min(read.Length(), rereadStepBytes)), func(offset uint64, data []byte) error {
 		return fs.reach(read.Targets(offset, data), r.thread().Fill)
 	})
 }
 
-// pour hands a range of one publication to take, as client.Pour does, unless the file ends before the last part.
+// pour hands a range of one publication to take, as client.Pour does, unless none reaches the end of the last part.
 func (fs *filesystem) pour(r *request, last readPart, from, to uint64, step int64, take func(offset uint64, data []byte) error) (end uint64, err error) {
 	f := last.file
 	if err := f.record.TakeStores(r.ctx, from, to); err != nil {
@@ -126,7 +132,7 @@ func (fs *filesystem) pour(r *request, last readPart, from, to uint64, step int6
 		return take(offset, data)
 	}
 	// This needs no delegation. If the call does, its latest part has had other nodes publish what they wrote before it.
-	end, err = f.Pour(r.ctx, client.Pouring{From: from, To: to, Least: last.end, Buffer: make([]byte, step), Store: store})
+	end, err = f.Pour(r.ctx, client.Pouring{From: from, To: to, Least: last.end, Earlier: last.extents, Buffer: make([]byte, step), Store: store})
 	fs.longReads.memory.Release(step)
 	if err != nil {
 		return 0, err

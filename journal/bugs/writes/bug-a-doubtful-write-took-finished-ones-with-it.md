@@ -20,5 +20,5 @@ A stop of the mount also took a torn call for whole, if that had not been asked 
 
 **Test.** `TestATornCallIsDroppedAlone`. Cases: `finished-liburing-writes-outlast-an-exit` and `spliced-output-outlasts-a-bystanders-kill`.
 
-**What is left.** The last write of a program that exits without a close is dropped if its request cannot be found and it is not seen to have taken the result. Before Linux 6.10 that is so of any ring without a descriptor.
+**What is left.** The last write of a program that exits without a close is dropped if its request cannot be found and it is not seen to have taken the result. That is so of a ring without a descriptor, on a kernel that lets no other process read a ring's memory. Debian's 6.1.0-61 kept such writes.
 A torn write of hundreds of buffers whose request cannot be found may be kept in part, if its ring is busy with other requests. The file is incomplete in both cases.

@@ -17,4 +17,4 @@ To have plain calls wait too was rejected, since the `mmap` may be of the very f
 
 **Test.** `TestTheRestOfADeadCallersWriteIsUnknown`. Cases, each also with `SYNCED=1`: `write-of-a-task-that-runs-out-of-memory-is-whole`, `write-of-a-buffer-that-is-changing-is-whole` and `write-beside-a-thread-that-waits-in-mmap-is-whole`.
 
-**Cost.** A long synced write waits for as long as another thread's `mmap` does.
+**Cost.** A long synced write waits for as long as another thread's `mmap` does. `synced-write-beside-maps-of-its-file-ends` looks for a deadlock in that, and found none.
