@@ -41,6 +41,8 @@ type acls struct {
 type recentAttr struct {
 	api.Attr
 	asked time.Time
+	// hadOtherNames says that an earlier reply has shown several.
+	hadOtherNames bool
 }
 
 func newACLs() *acls {
@@ -59,7 +61,7 @@ func (as *acls) note(attr *api.Attr, asked time.Time) {
 	as.mu.Lock()
 	defer as.mu.Unlock()
 	if last, _ := as.recent.Peek(attr.Inode); asked.After(last.asked) {
-		as.recent.Add(attr.Inode, recentAttr{*attr, asked})
+		as.recent.Add(attr.Inode, recentAttr{*attr, asked, last.hadOtherNames || last.Links > 1})
 	}
 }
 

@@ -97,7 +97,7 @@ func (fs *filesystem) describe(p fusedev.Unanswered, by *proc.Caller, took time.
 	call.PathIsCallers = true
 	if links := fs.nodes.OtherPlaces(inode, dentry.Place{}); len(links) > 0 {
 		file, isKnown := fs.acls.recent.Peek(inode)
-		at, call.PathIsCallers = links[0], len(links) == 1 && isKnown && file.Links <= 1
+		at, call.PathIsCallers = links[0], len(links) == 1 && isKnown && file.Links <= 1 && !file.hadOtherNames
 	}
 	if dir, known := fs.nodes.Path(at.Parent); known {
 		call.Path = path.Join("/", dir, at.Name)

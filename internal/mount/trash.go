@@ -188,6 +188,13 @@ func (Trash) IsDir(path string) (isDir bool, err error) {
 	return isDir, err
 }
 
+// Inode implements trash.Filesystem.
+func (Trash) Inode(path string) (inode uint64, err error) {
+	var stat unix.Stat_t
+	err = withShortPath(path, func(path string) error { return unix.Lstat(path, &stat) })
+	return stat.Ino, err
+}
+
 func openDirectory(dir string, flags int) (opened *os.File, err error) {
 	err = withShortPath(dir, func(dir string) (err error) {
 		opened, err = os.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY|flags, 0)

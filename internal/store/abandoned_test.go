@@ -34,7 +34,7 @@ func (c *cluster) declareRestore() {
 }
 
 // awaitGivingUp returns once a running server's history has been given up, and it has stopped. Only a restore decides that.
-func (c *cluster) awaitGivingUp(late *server) {
+func (c *cluster) awaitGivingUp(late *server, wentBack ...*server) {
 	if c.keepsNotes {
 		c.eventually("it stood by, or was refilled", func() bool {
 			return late.count("snapshots") > 0 || slices.ContainsFunc(c.status(late).Members, func(m MemberStatus) bool { return m.StandingBy })
@@ -42,8 +42,9 @@ func (c *cluster) awaitGivingUp(late *server) {
 		c.stop(late)
 		return
 	}
-	c.eventually("those that went back stood by", func() bool { return slices.ContainsFunc(c.except(late), c.standsBy) })
-	time.Sleep(10 * time.Second) // each hears of it as its own connection comes back
+	c.eventually("those that went back stood by", func() bool {
+		return !slices.ContainsFunc(wentBack, func(s *server) bool { return !c.standsBy(s) })
+	})
 	c.expectSilence()
 	if c.standsBy(late) {
 		c.t.Fatal("it gave up the later history unasked")
@@ -125,7 +126,7 @@ func TestAServerLeftOutOfARestoreMakesNoMajority(t *testing.T) {
 	})
 }
 
-func TestAServerThatRanThroughARestoreStopsAndIsRefilled(t *testing.T) {
+func TestAServerThatRanThroughARestoreIsRefilledOnceThatIsDeclared(t *testing.T) {
 	t.Parallel()
 	for i := range 3 {
 		declaredOrNot(t, func(t *testing.T, c *cluster) {
@@ -137,7 +138,7 @@ func TestAServerThatRanThroughARestoreStopsAndIsRefilled(t *testing.T) {
 				c.crash(c.except(late)...)
 			})
 			mend()
-			c.awaitGivingUp(late)
+			c.awaitGivingUp(late, c.except(late)...)
 			c.expect(key(0, "new"), "v")
 			c.start(late)
 			time.Sleep(20 * time.Second)
@@ -246,7 +247,7 @@ func TestAServerThatWasIdleIgnoresOneThatRanThroughARestore(t *testing.T) {
 		}
 		c.expectSilence()
 		c.start(restored)
-		c.awaitGivingUp(late)
+		c.awaitGivingUp(late, restored)
 		c.start(late)
 		c.expectOnlyTheNewHistory(restored)
 	})

@@ -59,18 +59,21 @@ type restoration struct {
 	// oldest is when the first of the restored entries was deleted. Expired has the ExpiredBeside of directories.
 	oldest  int64
 	expired map[string]int64
-	// oldestUnrecorded is the same for the entries that an older format deleted. Doubted has the DoubtedThrough of every directory that has been filled.
+	// oldestUnrecorded is the same for the entries that an older format deleted. Doubted has the DoubtedThrough of directories.
 	oldestUnrecorded int64
 	doubted          map[string]int64
+	// filled has the inodes of the directories that kept their paths while they were filled.
+	filled map[uint64]bool
 }
 
 // Restore puts back the newest version of a path, and of every name that is missing below it. It replaces nothing.
 // Each entry comes back by itself, a directory before its contents, so a second call finishes what a first has left.
 func Restore(ctx context.Context, fs Filesystem, at string, options Options) (Result, error) {
 	r := &restoration{walk: walk{fs: fs}, since: options.Since, result: Result{Left: map[string]error{}},
-		oldest: math.MaxInt64, expired: map[string]int64{}, oldestUnrecorded: math.MaxInt64, doubted: map[string]int64{}}
+		oldest: math.MaxInt64, expired: map[string]int64{}, oldestUnrecorded: math.MaxInt64, doubted: map[string]int64{}, filled: map[uint64]bool{}}
 	err := r.run(ctx, func() error { return r.begin(at, options) })
-	if _, wasFilled := r.doubted[r.target]; err == nil && wasFilled {
+	for restored := -1; err == nil && len(r.filled) > 0 && restored != r.result.Restored; {
+		restored = r.result.Restored
 		err = r.run(ctx, func() error { return r.fillMissed(r.target) })
 	}
 	for dir, beside := range r.expired {
@@ -98,7 +101,7 @@ func (r *restoration) run(ctx context.Context, work func() error) error {
 	return r.filling.Wait()
 }
 
-// fillMissed goes through the live tree once more. The first walk went by names, and missed a directory that was renamed meanwhile.
+// fillMissed goes through the live tree again. A walk goes by names, and so misses a directory that is renamed meanwhile.
 func (r *restoration) fillMissed(at string) error {
 	names, err := r.fs.Subdirectories(at)
 	if err = unlessOutOfSight(at, err); err != nil {
@@ -106,11 +109,13 @@ func (r *restoration) fillMissed(at string) error {
 	}
 	for _, name := range names {
 		below := path.Join(at, name)
+		inode, err := r.fs.Inode(below)
 		r.mu.Lock()
-		_, wasFilled := r.doubted[below]
-		wasLeft := r.result.Left[below] != nil
+		wasFilled, wasLeft := r.filled[inode], r.result.Left[below] != nil
 		r.mu.Unlock()
 		switch {
+		case err != nil:
+			err = unlessOutOfSight(below, err)
 		case wasFilled:
 			err = r.beside(func() error { return r.fillMissed(below) })
 		case !wasLeft:
@@ -270,7 +275,21 @@ func (r *restoration) put(at string, versions []Entry, rewind bool) error {
 			from = append(from, e.contents())
 		}
 	}
-	return r.beside(func() error { return r.unlessLeft(at, r.fill(at, from)) })
+	return r.beside(func() error { return r.unlessLeft(at, r.fillAndNote(at, from)) })
+}
+
+func (r *restoration) fillAndNote(at string, from []directory) error {
+	before, failure := r.fs.Inode(at)
+	if err := r.fill(at, from); err != nil {
+		return err
+	}
+	after, err := r.fs.Inode(at)
+	if err = cmp.Or(failure, err); err == nil && after == before {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.filled[after] = true
+	}
+	return unlessOutOfSight(at, err)
 }
 
 func isDir(e Entry) bool { return e.IsDir() }

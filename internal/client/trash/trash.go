@@ -24,6 +24,8 @@ type Filesystem interface {
 	List(dir string, request api.ListTrashRequest) (*api.ListTrashReply, error)
 	Restore(dir string, request api.RestoreRequest) error
 	IsDir(path string) (bool, error)
+	// Inode returns a number that tells what has the path from all else, wherever it is moved.
+	Inode(path string) (uint64, error)
 	Subdirectories(dir string) ([]string, error)
 	Open(dir string) (Dir, error)
 }

@@ -43,6 +43,11 @@ func (t trashOn) IsDir(name string) (bool, error) {
 	return attr.IsDir(), err
 }
 
+func (t trashOn) Inode(name string) (uint64, error) {
+	attr, err := t.attr(name)
+	return uint64(attr.Inode), err
+}
+
 func (t trashOn) Subdirectories(dir string) ([]string, error) {
 	names, err := t.m.List(path.Join(".", dir))
 	names = slices.DeleteFunc(names, func(name string) bool {

@@ -55,6 +55,26 @@ func (m meddled) Restore(dir string, request api.RestoreRequest) error {
 	return m.trashOn.Restore(dir, request)
 }
 
+func TestARestoreFindsADirectoryThatTakesAFilledOnesName(t *testing.T) {
+	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+		c.mkdirs("show", "show/current", "show/wip")
+		c.setTrash(a, "show", time.Hour)
+		for _, name := range []string{"show/wip/frame", "show/edit"} {
+			c.publish(a, name)
+			c.Must(a.Unlink(name))
+		}
+		c.publish(a, "show/notes")
+		fs := meddled{trashOn{a}, sync.OnceFunc(func() {
+			time.Sleep(time.Second) // for current to be filled
+			c.Must(b.Rename("show/current", "show/previous", 0))
+			c.Must(b.Rename("show/wip", "show/current", 0))
+		})}
+		_, err := trash.Restore(c.ctx, fs, "/show", trash.Options{})
+		c.Must(err)
+		c.expectBytes(a, "show/current/frame", contentOf("show/wip/frame"))
+	})
+}
+
 func TestARestoreFindsADirectoryThatIsRenamedMeanwhile(t *testing.T) {
 	scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
 		c.mkdirs("show", "show/wip")

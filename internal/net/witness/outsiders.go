@@ -90,6 +90,12 @@ func (p *Panel) hearOutsider(addr string, said *testimony) {
 	p.remembers[addr] = said.Marks[p.name] > 0
 }
 
+// An OtherSet has the outsiders among a partition's servers, and how many of them it needs for a majority.
+type OtherSet struct {
+	Outsiders []string
+	Needed    int
+}
+
 // hasLeftSet reports whether those that have answered are unlikely to have gone back with the set, if the panel needs such ones.
 // One outsider may well have, and an empty one knows nothing. So it takes a majority of another set that remembers this server, or all of that set.
 func (p *Panel) hasLeftSet(answered map[string]bool) bool {
@@ -98,8 +104,8 @@ func (p *Panel) hasLeftSet(answered map[string]bool) bool {
 			return true
 		}
 	}
-	return len(p.OtherSets) == 0 || slices.ContainsFunc(p.OtherSets, func(set []string) bool {
-		return 2*count(set, func(addr string) bool { return answered[addr] && p.remembers[addr] }) > len(set) ||
-			count(set, func(addr string) bool { return answered[addr] }) == len(set)
+	return len(p.OtherSets) == 0 || slices.ContainsFunc(p.OtherSets, func(set OtherSet) bool {
+		return count(set.Outsiders, func(addr string) bool { return answered[addr] && p.remembers[addr] }) >= set.Needed ||
+			count(set.Outsiders, func(addr string) bool { return answered[addr] }) == len(set.Outsiders)
 	})
 }

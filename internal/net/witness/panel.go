@@ -54,7 +54,7 @@ type Panel struct {
 	Neighbours []string
 	// Outsiders are the addresses of servers that have no seat, and are only asked. Judge waits for most of one of the OtherSets of them. See outsiders.go.
 	Outsiders []string
-	OtherSets [][]string
+	OtherSets []OtherSet
 	// Own, if not nil, is this server's witness. It has no seat, but its disk says which founding the server belongs to.
 	Own *Witness
 	// Foreign, if not nil, is called with the address of a witness that belongs to another, and so counts as down.

@@ -32,8 +32,8 @@ func newOverhearing() overhearing {
 }
 
 // outsiders returns the addresses of the servers that are neither in this one's set nor have a seat.
-// Each of the other sets has those of a partition that has no majority without them, so waiting for most of one outlasts whatever the partitions do.
-func (n *node) outsiders() (addrs []string, otherSets [][]string) {
+// Each of the other sets is a partition that has no majority without them, so waiting for as many as one needs outlasts whatever the partitions do.
+func (n *node) outsiders() (addrs []string, otherSets []witness.OtherSet) {
 	r := n.seated.Load()
 	seats := slices.Concat(n.panel.Peers, slices.Concat(n.panel.OtherPeers...))
 	var mates []roster.ServerID
@@ -52,8 +52,9 @@ func (n *node) outsiders() (addrs []string, otherSets [][]string) {
 		addrs = append(addrs, outsidersAmong([]roster.ServerID{roster.ServerID(i + 1)})...)
 	}
 	for _, place := range r.Placement {
-		if set := outsidersAmong(place); n.Founding.OnSets && 2*len(set) >= len(place) {
-			otherSets = append(otherSets, set)
+		set := outsidersAmong(place)
+		if needed := len(place)/2 + 1 - (len(place) - len(set)); n.Founding.OnSets && needed > 0 {
+			otherSets = append(otherSets, witness.OtherSet{Outsiders: set, Needed: needed})
 		}
 	}
 	return addrs, otherSets

@@ -10,6 +10,6 @@ and a directory of the abandoned history came back (`cases/backup/restore-surviv
 **Fix.** Each envelope has the mark that its sender has heard of the receiver, which ignores it if that is one that it skipped. And a witness checks its ledger before news overwrites it.
 If that shows a running server to be abandoned, it keeps the evidence and exits, since even its routes are of the lost history. Its next start refills it.
 
-**Test.** `internal/store`: `TestAServerThatRanThroughARestoreStopsAndIsRefilled`.
+**Test.** `internal/store`: `TestAServerThatRanThroughARestoreIsRefilledOnceThatIsDeclared`.
 
 **Cost.** One more field in an envelope, which an older release ignores, and one more sync at a start.

@@ -18,6 +18,8 @@ An overheard mark could not have served for that: both histories leap from the s
 
 **What we got wrong.** We expected the later disks to be believed once they were put back. Witnesses that met the rolled-back servers have their marks, which may be higher, so the operator may have to run `paddock restore` on the later disks.
 
+We first counted that majority among a set's outsiders alone. Once two sets had traded a server, a set then waited for more than the other needed. A second tester found that with `sets-that-have-traded-servers-start-without-two`.
+
 **What is left.** A witness that was *down* while the others went back and carried on still sets its history aside, and a block server that knows better only raises an alarm.
 To stand by then too is a few lines. We did not, since `restore-survives-a-late-server-when-another-was-idle-undeclared` and five tests require that such servers go on serving what they have confirmed since.
 

@@ -7,8 +7,8 @@
 **Cause.** Both go by names. A rename takes a directory from a name that the walk has not reached to one that it has passed.
 
 **Fix.** A move that changes a directory's policy is waited for, if `set` is waiting for any directory above its old place. Only such a move reads those.
-A restore goes through the live directories once more, and fills those that it has not seen.
+A restore goes through the live directories again, and fills those that it has not, until that brings nothing back. Our first fix knew them by path, and a second tester broke it with `restore-fills-a-directory-that-took-a-filled-name`. It now goes by inode.
 
-**What is left.** A restore still misses a directory that is renamed during both of its walks, or exchanged with one that it has filled. Its files stay in the trash, and another restore brings them back. `snapshot exclude` has the same fault, which `exclude-covers-a-renamed-directory` shows.
+**What is left.** A restore still misses a directory that is renamed past each of two walks in a row. Its files stay in the trash, and another restore brings them back. `snapshot exclude` has the same fault, which `exclude-covers-a-renamed-directory` shows.
 
 **Tests.** `TestAPolicyIsAwaitedForADirectoryThatMovesPastItsWalk` and `TestARestoreFindsADirectoryThatIsRenamedMeanwhile`.
