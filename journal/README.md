@@ -7,7 +7,7 @@ Each decision has one file, with the problem, the options and their numbers, the
 |---|---|
 | The metadata store | [Our own store, and not etcd](decisions/store.md), [transactions](decisions/transactions.md), [partitions](decisions/partitions.md), [where a commit's time goes](decisions/commits.md), [its stages, and the scheduler](decisions/commit-stages.md), [data with its publication](decisions/data-with-publication.md), [rounds, and a commit in one trip](decisions/rounds.md), [batching changes](decisions/admission.md), [overload](decisions/overload.md), [fair admission, slow servers and hedges](decisions/fair-admission.md), [fixed sets](decisions/fixed-sets.md), [power cuts and full disks on a farm](decisions/after-a-power-cut.md), [many mounts](decisions/many-mounts.md) |
 | Old disks and backups | [How a server learns that its disk is old](decisions/amnesia.md), [formatting, restoring and migrating](decisions/founding-and-restoring.md), [backups of a running farm](decisions/backup.md), [bare mount points and last-second snapshots](decisions/first-disks-and-last-seconds.md), [the five that were still believed](decisions/old-disks-each-with-its-end.md) |
-| Fences | [Fences and seals](decisions/fencing.md), [ordering fences and rejoins](decisions/fence-numbers.md), [locks](decisions/locks.md), [marking the files that are being written](decisions/write-intent.md), [what a refused move bars](decisions/what-a-refused-move-bars.md), [calls across a fence](decisions/calls-across-a-fence.md) |
+| Fences | [Fences and seals](decisions/fencing.md), [ordering fences and rejoins](decisions/fence-numbers.md), [locks](decisions/locks.md), [marking the files that are being written](decisions/write-intent.md), [what a refused move bars](decisions/what-a-refused-move-bars.md), [calls across a fence](decisions/calls-across-a-fence.md), [listing a dead node's files after its fence](decisions/listing-after-the-fence.md) |
 | Access | [Why the servers check permissions](decisions/permissions.md), [ACLs](decisions/acls.md), [credentials](decisions/credentials.md), [forgotten revocations](decisions/forgotten-revocations.md), [the library for calls](decisions/rpc.md) |
 | Sizes, quotas, snapshots, upgrades | [Totals that no create conflicts on, and limits that drop no write](decisions/sizes-and-quotas.md), [snapshots](decisions/snapshots.md), and [rolling upgrades](decisions/rolling-upgrades.md) |
 | The trash | [Where deleted names are kept](decisions/trash.md), [why it no longer gives way on full disks](decisions/trash-keeps-its-time.md) |

@@ -1,3 +1,24 @@
+# What the fixes since `b081fdbd` cost
+
+The format and the protocol stay at 6, and the level rises to 2. The fixes were not timed one by one, so these are counts.
+
+| Fix | Cost |
+|---|---|
+| [Listing after the fence](decisions/listing-after-the-fence.md) | A fence whose mount was writing takes one more transaction in partition 0, and a read in each partition. The rename of a directory above its files waits for the listing, which took 1.2 s after 80 deaths with 200 outputs each. |
+| [Incomplete files](bugs/writes/bug-a-change-that-replaced-nothing-excused-a-loss.md) | A truncation, or a write at an offset, reads the standing of each other node that is writing the file. |
+| [Moves between two binds](bugs/writes/bug-a-move-between-two-binds-copied-half-a-file.md) | A file that is being written is not lent to the kernel, and its look-up reads the caller's system call. |
+| Looks in `/proc` | Each reading of a caller's memory makes one `tgkill` more, and each "no" about a process reads its `statm`. A `sendfile` or `copy_file_range` costs two to five more looks. A long write saves a copy and a comparison of 1 MiB. A long synced write waits while another thread of its process waits in `mmap`. |
+| [The guard](decisions/guard.md) | Each request is read by `readv`, and each load or write-back is listed under a mutex. Maps beyond 22 GiB of one file, or 90 GiB on four cores, are dropped and loaded again. |
+| [Direct descriptors](bugs/writes/bug-a-direct-descriptors-close-published-nothing.md) | Each io_uring write to a file that has no descriptor waits for a publication. |
+| [Long records](bugs/names/bug-a-long-record-did-not-fit-its-reply.md) | A file with hundreds of long names is not cached. |
+| [Listings](bugs/names/bug-a-listing-gave-its-own-new-names.md) | A change in a shared directory takes one more call while that is open on its node. |
+| [Snapshots' rules](bugs/reads/bug-snapshots-lacked-the-live-trees-rules.md) | In a snapshot, attributes with an ACL are kept for 2 s, and none where root is squashed. |
+| [Rollbacks](bugs/store/bug-a-rollback-was-believed-after-one-answer.md) | After a power cut a fixed set waits for most of another. A restarted server is heard about 0.1 s later. |
+| [Health](bugs/store/bug-health-was-one-bit.md) | About one ping a second for each pair of metadata servers. |
+| Repairs | `status` reads one key in each partition. An emptied block server is not drained while a partition is down. The repair after a salvage takes a transaction for each directory. |
+| [Exact copies](bugs/blocks/bug-an-exact-copy-on-a-bare-mount-point-was-trusted.md) | Data that was copied on purpose to the directory beneath its mount point stands in until it is moved. |
+| [The off-site copy](bugs/backup/bug-the-off-site-copy-succeeded-with-files-missing.md) | The target syncs each file. |
+
 # What the fixes since `0d7faa3` cost
 
 The format and the protocol rise to 6. Timed in turn on one quiet machine with 32 cores, by the method of [the benchmarks](../docs/benchmarks.md#results):

@@ -526,4 +526,22 @@ On a quiet machine, the checks at `aac268cc` failed on one of 500 new seeds. Thr
     bin/sim.test -test.run Seeded -sim.seed 517647331289716 -sim.count 1 -sim.repeat 40
 
 That failed in 10 runs of 38 there, and in 10 of 14 at `b2a424cb`, so it is not new. The wait is that of a claim's lifetime, so we guess that the moves' claims and prepared parts wait for each other across partitions until a claim lapses. We have not traced it.
-**It is open,** and the test is unchanged, so another new seed can fail the checks in the same way.
+It has since been [traced and fixed](bugs/names/bug-crossing-moves-lost-their-place-in-line.md).
+
+## Tests that changed with level 2
+
+No test or case left the checks. The second readings are by models that wrote none of the changes.
+
+| Test | Change | Second reading |
+|---|---|---|
+| `lab/hostile`, and `makeAsRoot` in `cmd/paddock` | Their joins give a level, since a new filesystem has level 2. | As strict. |
+| `TestASetThatWentBackOnPurposeIsRestored` | It gives `KeepLaterSets`, as an operator must. `TestARestoreRefusesASetThatWasNotPutBack` has the refusal. | As strict. |
+| `TestAServerThatRanThroughARestoreStopsAndIsRefilled`, now `…IsRefilledOnceThatIsDeclared`, and `TestAServerThatWasIdleIgnoresOneThatRanThroughARestore` | With no restore declared, they required that the running server gives its later history up. That was [the bug](bugs/store/bug-a-rollback-was-believed-after-one-answer.md). They now require that the others stand by, declare the restore, and go on to the same checks. | It fits the new rule. A sleep was replaced at the reader's request. No test now covers the exit of a running server that has not heard the lost mark. |
+| `TestAnotherUsersLimitOnFilesIsSeen`, `TestStorersAreThoseWithAWritableSharedMap` | They take a second result from the function that they call. | |
+| `mount/guard/sweep_test.go` | It was rewritten with the sweeper. The rules for kills and ranges that it tested are gone. The new tests ask for fewer threads, and for no kill unless a write-back is held back. | |
+| `mount/vfs/testdata/lapse-beside-a-load.txt` | It no longer expects the mount's own sweep, which is gone, but that the guard is told of the pages. | |
+| `mount/cutoff_test.go` | It shares a helper with new tests. | |
+| `cases/run-all`, `cases/on-kernel` | The first leaves out the new cases that boot systemd. The second copies `deploy/` into the guest. | |
+| The simulation's block disks | They have a file's identity, which differs on a bare mount point. | |
+
+The seed of the crossing moves, and seed 30 of `sets`, each passed 200 runs of 200 after their fixes.
