@@ -541,6 +541,7 @@ No test or case left the checks. The second readings are by models that wrote no
 | `mount/guard/sweep_test.go` | It was rewritten with the sweeper. The rules for kills and ranges that it tested are gone. The new tests ask for fewer threads, and for no kill unless a write-back is held back. | |
 | `mount/vfs/testdata/lapse-beside-a-load.txt` | It no longer expects the mount's own sweep, which is gone, but that the guard is told of the pages. | |
 | `mount/cutoff_test.go` | It shares a helper with new tests. | |
+| `TestKeptRoomGoesOnlyToWritesThatAskForIt` | It failed the checks at `a252501a`, and 140 runs of 3,000 alone, in code that has not changed. It compared two readings of the free room while a new server primes chunks, each of which is out of the pool meanwhile. It now waits for that, and passed 3,000 runs. | |
 | `cases/run-all`, `cases/on-kernel` | The first leaves out the new cases that boot systemd. The second copies `deploy/` into the guest. | |
 | The simulation's block disks | They have a file's identity, which differs on a bare mount point. | |
 

@@ -3,6 +3,7 @@ package block
 import (
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/paddockfs/paddock"
 )
@@ -11,6 +12,7 @@ func TestKeptRoomGoesOnlyToWritesThatAskForIt(t *testing.T) {
 	inRack(t, func(r *rack) {
 		n := r.fresh("block1")
 		n.open(1, 10)
+		synctest.Wait() // for the priming of chunks, each of which is out of the pool meanwhile
 		said := n.describe()
 		if kept := must(n, Keep, KeepRequest{Boot: said.Boot, Bytes: 2 * said.FreeBytes}); kept.Bytes != said.FreeBytes {
 			t.Fatalf("it keeps %d of its %d bytes", kept.Bytes, said.FreeBytes)
