@@ -15,6 +15,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/mount"
+	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 )
 
 // helperName is what mount(8) runs for "mount -t paddock".
@@ -150,5 +151,8 @@ func (r *helperRequest) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return process.Ready(ctx)
+	if err = process.Ready(ctx); err == nil && !mountpoint.IsMounted(r.mountpoint) {
+		fmt.Fprintf(os.Stderr, "%s: the servers have not let it join yet, so calls at %s wait; see %s\n", helperName, r.mountpoint, r.log)
+	}
+	return err
 }

@@ -322,7 +322,7 @@ func (m *mounter) awaitServers(ctx context.Context) error {
 	pool := wire.NewPool(m.network)
 	defer pool.Close()
 	_, err := reach(ctx, m.config, pool)
-	if err != nil && !refusal(err) && m.wait == 0 {
+	if err != nil && !refusal(err) && (m.wait == 0 || m.linger) {
 		m.log.Info("waiting for the metadata servers", "addrs", m.config.MetaAddrs(), "why", err)
 	}
 	for err != nil && !refusal(err) {

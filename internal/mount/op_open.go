@@ -65,6 +65,9 @@ func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.Op
 	if fs.refusesTwin(in.NodeId, proc.Thread(in.Pid)) {
 		return stale
 	}
+	if fs.ending.Load() && in.Flags&syscall.O_ACCMODE == syscall.O_RDWR { // it could store to pages that only readers had
+		return fuse.Status(syscall.ENOTCONN)
+	}
 	r := fs.begin(cancel, &in.InHeader)
 	fs.retries.renew(r.thread())
 	fs.gateway.noteOpen(&r, in.Flags)

@@ -23,6 +23,9 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		f.record.WriteBack(in.Offset, data, in.WriteFlags&fusedev.WriteAnswered != 0, func() bool { return f.WriteBack(r.ctx, data, in.Offset) }, func() { _ = f.AbandonPages() })
 		return uint32(len(data)), r.endChange(nil)
 	}
+	if !f.direct && fs.ending.Load() { // it would leave a page that a map could store to
+		return 0, r.endChange(syscall.ENOTCONN)
+	}
 	r.caller.LacksFsetid = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0
 	writer := r.asker()
 	r.caller.IsGateway = func() bool { return writer.Program() == nfsServer }

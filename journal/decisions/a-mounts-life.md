@@ -28,7 +28,7 @@ An older server ignores the new field. It refuses such a restart after `paddock 
 | **Mount beneath it and unmount the top, or before Linux 6.5 mount on top** | No gap. At most one old mount stays beneath, and goes with the new one. |
 | Make the bare directory immutable | Not built. Reads would still get `ENOENT`. |
 | Mount the real connection first, and answer once joined | Not built. It would hold up the machine's `sync`, and cannot come before the network in a boot while it also stops before the network. |
-| A placeholder that holds look-ups, and answers `ESTALE` once the mount is there | `mkdir` gave the program that error: the kernel does not retry the look-up of a name that is to be made. Waiters also hold the directory's lock. |
+| A placeholder that holds look-ups, and answers `ESTALE` once the mount is there | `mkdir` gave the program that error: the kernel does not retry the look-up of a name that is to be made. Waiters also hold the directory's lock. Its one boot under systemd hung, and we did not find out why. |
 | **A placeholder that holds the request for its root's ACL** | That comes first in every path, under no lock, and the walk itself is retried. `stat` and `statfs` of the mount point do not wait, so systemd cannot hang there. |
 
 An `open` that waited has used the kernel's one retry, so a race that the mount would have hidden with that retry can give it `ESTALE`.

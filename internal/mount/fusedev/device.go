@@ -341,6 +341,9 @@ func (d *Device) answer(r request, reply []byte) {
 	if !status.Ok() {
 		n = len(appendOutHeader(reply[:0], outHeaderBytes, -int32(status), r.header().Unique))
 	}
+	if opcode == opInit {
+		d.liftTimeout(reply[outHeaderBytes:n])
+	}
 	if n > 0 { // or else it wants no reply
 		// This fails only if the request was withdrawn, the guard has answered it, or the mount is gone.
 		d.raw.Control(func(fd uintptr) { r.shown.Reply(func() { rawio.Call(syscall.SYS_WRITE, fd, reply[:n]) }) })
