@@ -33,7 +33,7 @@ func (fs *filesystem) openInput(r *request, f *openFile, flags uint32) bool {
 	f.ringMark.Store(&ringMark{state: f.ReadState(0)})
 	return f.record.OpenInput(r.ctx, func() func(context.Context) (map[uint32]vfs.Read, error) {
 		state, size := f.ReadState(0), f.LastAttr().Size
-		return func(ctx context.Context) (map[uint32]vfs.Read, error) { return fs.findReads(ctx, f, state, size) }
+		return func(context.Context) (map[uint32]vfs.Read, error) { return fs.findReads(f, state, size) }
 	})
 }
 
@@ -49,12 +49,10 @@ func (fs *filesystem) statForRead(r *request, f *openFile) (client.Answer, error
 }
 
 // findReads looks at every thread of the machine, since any may have been given a descriptor.
-func (fs *filesystem) findReads(ctx context.Context, f *openFile, state client.ReadState, size uint64) (map[uint32]vfs.Read, error) {
-	ctx, cancel := context.WithTimeout(ctx, fs.client.Patience())
-	defer cancel()
+func (fs *filesystem) findReads(f *openFile, state client.ReadState, size uint64) (map[uint32]vfs.Read, error) {
 	inode := uint64(f.Inode())
-	asleep, err := proc.AwaitPageReaders(ctx, proc.PossibleReaders(proc.File{Device: fs.number, Inode: inode}))
-	if err != nil {
+	asleep, settled := fs.pageReaders.Of(proc.File{Device: fs.number, Inode: inode}, fs.client.Patience())
+	if !settled {
 		return nil, paddock.ErrUnavailable
 	}
 	found := map[uint32]vfs.Read{}

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // searchPatience is how long a search waits for a process that keeps its maps locked, as in an mmap(2) that waits for a write-back.
@@ -17,14 +19,11 @@ const searchPatience = 20 * time.Millisecond
 
 // Storers finds the processes of the machine that have a writable shared map of a file. Callers that come together share a search.
 type Storers struct {
-	mu      sync.Mutex
-	next    *storerSearch // that has yet to begin
-	running sync.Mutex
-	stuck   sync.Map // has each process whose maps are still being read for an earlier search
+	searches wait.Rounds[File, *storerSearch]
+	stuck    sync.Map // has each process whose maps are still being read for an earlier search
 }
 
 type storerSearch struct {
-	once   sync.Once
 	mu     sync.Mutex
 	byFile map[File][]Thread
 	unread map[Thread]bool
@@ -32,19 +31,10 @@ type storerSearch struct {
 
 // Of returns those that a search found which began after this call. It includes the processes whose maps it could not read, unless they are hidden.
 func (s *Storers) Of(file File) (processes []Thread) {
-	s.mu.Lock()
-	if s.next == nil {
-		s.next = &storerSearch{byFile: map[File][]Thread{}, unread: map[Thread]bool{}}
-	}
-	search := s.next
-	s.mu.Unlock()
-	search.once.Do(func() {
-		s.running.Lock()
-		defer s.running.Unlock()
-		s.mu.Lock()
-		s.next = nil
-		s.mu.Unlock()
+	search := s.searches.Join(func([]File) *storerSearch {
+		search := &storerSearch{byFile: map[File][]Thread{}, unread: map[Thread]bool{}}
 		s.run(search)
+		return search
 	})
 	search.mu.Lock()
 	defer search.mu.Unlock()

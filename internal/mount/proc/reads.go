@@ -84,24 +84,76 @@ func (t Thread) AwaitsNextPage() bool {
 	return stack.TakesPages() && !stack.has("_fault") && (t.AwaitsPage() || stack.has("request_wait_answer") || t.AwaitsAnswer())
 }
 
+// A busyProcess has threads that are not idle.
+type busyProcess struct {
+	threads []Thread
+	// inodes has the numbers of its open files, since an overlay shows another device. It is nil if the process may be reading any file.
+	inodes map[uint64]bool
+}
+
+var busyProcesses wait.Rounds[File, []busyProcess]
+
 // PossibleReaders returns the threads of the machine that may be in a read of the file: those that are not idle, and may have it open.
+// Callers that come together share a search, as the recalls of all inputs do after an outage.
 func PossibleReaders(file File) (threads []Thread) {
+	for _, process := range busyProcesses.Join(findBusyProcesses) {
+		if process.inodes == nil || process.inodes[file.Inode] {
+			threads = append(threads, process.threads...)
+		}
+	}
+	return threads
+}
+
+func findBusyProcesses([]File) (found []busyProcess) {
 	var mu sync.Mutex
 	var all errgroup.Group
 	all.SetLimit(runtime.GOMAXPROCS(0))
 	for _, process := range leaders() {
 		all.Go(func() error {
-			busy := slices.DeleteFunc(threadsOf(strconv.Itoa(int(process))), Thread.sleepsIdly)
-			if len(busy) > 0 && int(process) != os.Getpid() && process.askLiving(func(t Thread) Answer { return t.mayRead(file) }) != No {
-				mu.Lock()
-				defer mu.Unlock()
-				threads = append(threads, busy...)
+			threads := threadsOf(strconv.Itoa(int(process)))
+			looks.Add(uint64(len(threads)))
+			busy := busyProcess{slices.DeleteFunc(threads, Thread.sleepsIdly), map[uint64]bool{}}
+			if len(busy.threads) == 0 || int(process) == os.Getpid() {
+				return nil
 			}
+			if process.askLiving(func(t Thread) Answer { return t.mayReadBeyond(busy.inodes) }) != No {
+				busy.inodes = nil
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			found = append(found, busy)
 			return nil
 		})
 	}
 	_ = all.Wait()
-	return threads
+	return found
+}
+
+// PageReaders finds the threads that sleep in reads of pages. Callers that come together share the wait for all their suspects.
+type PageReaders struct {
+	rounds wait.Rounds[Thread, map[Thread]bool]
+}
+
+// Of is AwaitPageReaders for the PossibleReaders of the file. It reports false if they have not settled within the patience.
+func (p *PageReaders) Of(file File, patience time.Duration) (asleep []Thread, settled bool) {
+	suspects := PossibleReaders(file)
+	if len(suspects) == 0 {
+		return nil, true
+	}
+	found := p.rounds.Join(func(all []Thread) map[Thread]bool {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		asleep, err := AwaitPageReaders(ctx, slices.Compact(slices.Sorted(slices.Values(all))))
+		if err != nil {
+			return nil
+		}
+		found := map[Thread]bool{}
+		for _, t := range asleep {
+			found[t] = true
+		}
+		return found
+	}, suspects...)
+	return slices.DeleteFunc(suspects, func(t Thread) bool { return !found[t] }), found != nil
 }
 
 // Families returns every thread of the threads' processes, and of their descendants.
@@ -128,15 +180,18 @@ func (t Thread) children() (children []Thread) {
 	return children
 }
 
-// mayRead goes by the thread's descriptors. A ring can have the file under none, as can the kernel's NFS server.
-func (t Thread) mayRead(file File) Answer {
+// mayReadBeyond adds the inodes of the thread's descriptors, and says whether it may read others. A ring can have a file under none, as can the kernel's NFS server.
+func (t Thread) mayReadBeyond(inodes map[uint64]bool) Answer {
 	names, err := listNames(t.path("fd"))
 	if err != nil {
 		return Unknown
 	}
 	return answer(strings.HasPrefix(glance(t.path("comm")), "nfsd") || len(t.ringsAmong(names)) > 0 || slices.ContainsFunc(names, func(name string) bool {
 		_, inode, err := Identify(t.path("fd/" + name))
-		return err == nil && inode == file.Inode || errors.Is(err, os.ErrPermission) // an overlay shows another device
+		if err == nil {
+			inodes[inode] = true
+		}
+		return errors.Is(err, os.ErrPermission)
 	}))
 }
 

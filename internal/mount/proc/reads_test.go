@@ -1,0 +1,43 @@
+package proc
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+)
+
+func TestFilesShareOneSearchForTheirReaders(t *testing.T) {
+	const files = 200
+	file, err := os.Create(filepath.Join(t.TempDir(), "input"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	device, inode, err := Identify(file.Name())
+	if err != nil {
+		t.Fatal(err)
+	}
+	reader := exec.Command("sh", "-c", "while :; do :; done")
+	if reader.Stdin = file; reader.Start() != nil {
+		t.Fatal("no shell could be started")
+	}
+	defer reader.Wait()
+	defer reader.Process.Kill()
+	var all sync.WaitGroup
+	before := Looks()
+	PossibleReaders(File{device, inode})
+	alone := Looks() - before
+	for other := range uint64(files) {
+		all.Go(func() {
+			if found := slices.Contains(PossibleReaders(File{device, inode + other<<40}), Thread(reader.Process.Pid)); found != (other == 0) {
+				t.Errorf("the reader of file 0 is among those of file %d: %v", other, found)
+			}
+		})
+	}
+	if all.Wait(); Looks()-before > files/4*alone {
+		t.Errorf("%d files took %d looks, and one took %d", files, Looks()-before-alone, alone)
+	}
+}
