@@ -27,3 +27,25 @@ func TestAMountThatGetsNoAnswerDropsItsPages(t *testing.T) {
 	clustertest.Eventually(t, "the page that was sent is gone", func() bool { return !holdsAny(t, sent) })
 	clustertest.Eventually(t, "the page that is mapped is gone", func() bool { return !holdsAny(t, mapped) })
 }
+
+// The stores are more than the mount buffers for one file, so their write-backs wait for the servers.
+func TestAMountThatGetsNoAnswerDropsDirtyPagesAndKeepsTheirStores(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--meta", "1", "--block", "1", "--copies", "1", "--partitions", "1")
+	want := randomBytes(24 << 20)
+	file := open(t, c.Mount(1), "table", os.O_RDWR|os.O_CREATE)
+	must(t, file.Truncate(int64(len(want))))
+	pages, err := unix.Mmap(int(file.Fd()), 0, len(want), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	must(t, err)
+	defer unix.Munmap(pages)
+	copy(pages, want)
+	c.Pause("block1")
+	c.Pause("meta1")
+	defer c.Resume("block1")
+	defer c.Resume("meta1")
+	clustertest.Eventually(t, "the pages are gone", func() bool { return !holdsAny(t, pages) })
+	c.Resume("meta1")
+	c.Resume("block1")
+	must(t, unix.Msync(pages, unix.MS_SYNC))
+	expectContent(t, c.Mount(2), "table", want)
+}

@@ -64,6 +64,7 @@
 //
 //	page_kernel.go      what it does to the kernel
 //	page_guard.go       what package guard must drop, and when
+//	page_writebacks.go  a write-back that waits for the servers holds no page beyond its delegation
 //	page_bound.go       the mount holds no more than that can drop in time
 //	visitors.go         our own threads open a file to drop its pages, stat it to set its size, or take its lock
 //	routes.go           how they get to it without a lock that a program may hold

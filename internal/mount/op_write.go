@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/client"
-	"github.com/paddockfs/paddock/internal/mount/fusedev"
 	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
 
@@ -20,7 +19,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 	f := fs.files.get(in.Fh)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		// The kernel would give an error to whoever next syncs the file, however much later, and without asking us.
-		f.record.WriteBack(in.Offset, data, in.WriteFlags&fusedev.WriteAnswered != 0, func() bool { return f.WriteBack(r.ctx, data, in.Offset) }, func() { _ = f.AbandonPages() })
+		fs.writeBack(&r, f, in, data)
 		return uint32(len(data)), r.endChange(nil)
 	}
 	if !f.direct && fs.ending.Load() { // it would leave a page that a map could store to

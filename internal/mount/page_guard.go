@@ -97,9 +97,6 @@ func (fs *filesystem) setLastCall() {
 	fs.device.Guard.SetLastCall(now.Add(left-needed), length/5)
 }
 
-// doubtAnsweredPage is for a write-back that the guard has answered. Its bytes are kept, but nobody has seen whether a direct read was still filling the page.
-func (fs *filesystem) doubtAnsweredPage(node uint64) { fs.client.LosePage(fs.nodes.Inode(node)) }
-
 // renewPages runs until ctx ends. It sleeps while no file has pages.
 func (fs *filesystem) renewPages(ctx context.Context) {
 	if fs.mapsDirectFiles { // before Linux 6.6 a splice first asks for the attributes that a notice has voided

@@ -5,6 +5,8 @@ Two wrong answers had one cause. The kernel keeps pages and ACLs with no timeout
 
 **The rule:** before the kernel gets anything that has no timeout, the mount lists its node and a time in memory that a second process shares. That process sends the notice when the time comes, or when the mount ends.
 
+The next two sections tell of the first design, which killed a mount to free its dirty pages. [One pass, and no kill](#one-pass-and-no-kill) tells what replaced it.
+
 ## Options
 
 | Option | Outcome |
@@ -71,6 +73,48 @@ So the beat helps, and is not shown to be the whole cure. Three more runs gave n
 
 The kill now comes early enough for that work: a tenth of the lease, or 50 µs for each page that may be dirty (`stopped-mount-maps-no-lost-stores` and `stopped-mount-shows-nothing-of-a-large-map`). **That is a margin, and no proof,** as the half of a delegation's time is for clean pages.
 It is 5 s at most with the default lease, which is about 1 GiB of dirty pages at the rate above. No machine here could hold that many. Its price is that a pause of 5 to 9 s can cost stores which used to outlast it.
+
+## One pass, and no kill
+
+Three faults had one root: the guard knew nothing of which pages were locked, and could do nothing but send notices and kill.
+It killed a mount that was paused for 30 s with one dirty page. It took up to 8,192 threads. And a mount that ran dropped its own pages, by a full recall for each file, which was too slow for 60,000.
+
+**The rule:** the guard drops a file's pages when its delegation's time is up, whatever the mount does. It knows the loads, and goes around them. If the mount is silent at the end of its lease, it answers the write-backs.
+
+| Option | Outcome |
+|---|---|
+| A plain loop in the mount, before the recalls | Not built. It would be a second sweeper, and share its scheduler with the recalls. The guard's row got a second time instead, and `vfs/sweep.go` went. |
+| `FUSE_NOTIFY_RESEND`, to take the mount's requests and hand them back | Not built. It needs Linux 6.9. As we know that code, it also makes a request that the mount has in hand withdrawable again, so the kernel could let go of an inode's lock that the mount counts on. |
+| **Read through a copy of the mount's own descriptor** (`pidfd_getfd`) | Either process can then answer what the other has read, on any kernel. The guard appends what it reads to the table's file, and the mount serves that. The copy is in one thread's own table, so a notice that sleeps cannot keep it open. |
+| The mount lists a request once its read has returned | A stop takes hold just there. So the kernel puts the first 80 bytes in the shared memory itself, by `readv`. |
+| Look for direct reads into the page when the mount wakes | By then the reader may have closed its file, and the loss would be silent. |
+| **Keep the bytes, and fail the next sync** | The error is nearly always false. It comes only where the kill did, so the guard answers no sooner than it must. |
+| Delete the kill | The kernel holds back a file's write-backs during its truncation. The guard fails a truncation that it reads itself. One that the mount has in hand would go on after the kernel had given it up, so there the kill stays. |
+| The guard answers for a mount that runs but is slow | An outage of 9 s would fail every sync. Such a mount looks for direct reads as usual, and then answers early by itself (`page_writebacks.go`). |
+
+What we got wrong on the way:
+
+- The first notices for dirty files could all fall asleep on loads, before the guard had read the queue. Half of those threads are now kept for the last call.
+- The time for which the guard had got nowhere ran on while it had nothing to do. The first job after that killed the mount: 4 runs of 13 of `busy-maps-outlast-long-pauses` on overloaded cores showed that kill or a dead mount, and none of 8 longer ones after the fix.
+- The guard looked at the mount's write-backs only once. A mount whose reader ran, but not its beat, took the later ones from under it.
+- We guessed 0.1 µs for a page on each core, and that a large file's parts would be dropped side by side.
+
+These were timed by `mincore`, once each, on three cores of a busy virtual machine:
+
+| What was dropped | From the first page to the last |
+|---|---|
+| 20,000 files of one clean page | 0.1 s |
+| One file of 1,500,000 clean pages, with every slow notice cut | 1.2 s |
+| The same, with only those cut that sleep, as now | 1.8 s |
+| 20,000 dirty pages of a stopped mount | Under 0.25 s |
+| 20,000 dirty pages of a mount that runs, before it answered early | Not in 18 s: the write-backs waited for room |
+| 8,000 dirty files of a mount that runs | 14 to 16 s, spent in the write-backs' looks in `/proc` |
+
+A bound at the servers' margin would have allowed only 8 GiB of one file. So the guard begins early by what it needs beyond that, and the bound is six tenths of a lease. The costs are constants, so **this is still a margin, and no proof.**
+
+**Still open.** The last row: the early start covers about 3,000 dirty files. To shed the rest would take as long, and make a program with 8,000 small maps fault without end. The looks must get cheaper, or serve more write-backs at once.
+A mount that runs, and waits for the servers in a truncation, keeps that file's dirty pages and those beyond them.
+A mount that is stopped between taking a load off the list and answering it is killed if that file may be dirty. That is a few instructions.
 
 ## Cost
 

@@ -2,8 +2,6 @@ package fusedev
 
 import (
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -12,7 +10,7 @@ import (
 )
 
 // While this process was stopped, the guard may have read requests, and answered write-backs. They are all served as if they
-// had been read here. But the kernel has gone on as if those write-backs were done, so a node's later requests wait until they are.
+// had been read here. See lines.go for the order.
 
 // WriteAnswered marks a write-back that the guard has answered, so that its page may be gone. The kernel has no such flag.
 const WriteAnswered = 1 << 31
@@ -70,58 +68,5 @@ func (d *Device) noteAnswered(h *fuse.InHeader) {
 	if d.Answered != nil {
 		d.Answered(h.NodeId)
 	}
-	if done := d.inHand.writeBackDone(h.Unique); done != nil {
-		d.lines.begin(h.NodeId, func() { <-done })
-	}
-}
-
-// lines has the steps that wait their turn, by node.
-type lines struct {
-	count   atomic.Int64
-	mu      sync.Mutex
-	of      map[uint64][]func()
-	running sync.WaitGroup
-}
-
-// begin runs the step after the node's earlier ones, and has later ones wait for it.
-func (ls *lines) begin(node uint64, step func()) {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	if ls.of == nil {
-		ls.of = map[uint64][]func(){}
-	}
-	if ls.of[node] == nil {
-		ls.count.Add(1)
-		ls.running.Go(func() { ls.run(node) })
-	}
-	ls.of[node] = append(ls.of[node], step)
-}
-
-func (ls *lines) run(node uint64) {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	for ; len(ls.of[node]) > 0; ls.of[node] = ls.of[node][1:] {
-		step := ls.of[node][0]
-		ls.of[node][0] = nil
-		ls.mu.Unlock()
-		step()
-		ls.mu.Lock()
-	}
-	delete(ls.of, node)
-	ls.count.Add(-1)
-}
-
-// give has a worker answer the request, once those in its node's line have had their turn.
-func (d *Device) give(h *held) {
-	if node := h.header().NodeId; d.lines.count.Load() > 0 && d.lines.has(node) {
-		d.lines.begin(node, func() { d.workers.Give(h) })
-	} else {
-		d.workers.Give(h)
-	}
-}
-
-func (ls *lines) has(node uint64) bool {
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	return ls.of[node] != nil
+	d.holdLine(h)
 }

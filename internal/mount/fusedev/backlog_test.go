@@ -73,6 +73,9 @@ func (s *sluggard) Read(_ <-chan struct{}, in *fuse.ReadIn, into []byte) (fuse.R
 }
 
 func (s *sluggard) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	if turn := s.device.Turn(&in.InHeader); turn != nil {
+		<-turn
+	}
 	<-s.woken
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -92,6 +95,7 @@ func TestTheGuardAnswersWriteBacksAndALoadWaitsForTheirBytes(t *testing.T) {
 	s.size.Store(uint64(size))
 	d, err := Mount(dir, s, &fuse.MountOptions{FsName: "sluggard", Name: "sluggard", MaxWrite: 1 << 17, MaxBackground: 1000})
 	must(err)
+	s.device = d
 	must(d.StartGuard(slog.Default()))
 	var answered atomic.Int64
 	d.Overdue, d.Answered = time.Hour, func(uint64) { answered.Add(1) }
@@ -134,7 +138,7 @@ func TestTheGuardAnswersWriteBacksAndALoadWaitsForTheirBytes(t *testing.T) {
 		_, err := unix.Pread(fd, got, 0)
 		read <- err
 	}()
-	for len(read) == 0 && !slices.ContainsFunc(d.Unanswered(), func(u Unanswered) bool { return u.Header.Opcode != opWrite }) {
+	for len(read) == 0 && !slices.ContainsFunc(d.Unanswered(), func(u Unanswered) bool { return u.Header.Opcode == opRead }) {
 		time.Sleep(time.Millisecond)
 	}
 	wake()

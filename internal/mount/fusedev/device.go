@@ -222,7 +222,7 @@ func (d *Device) Close() {
 func (d *Device) Serve() error {
 	defer d.Close()
 	defer d.workers.Close()
-	defer d.lines.running.Wait()
+	defer d.lines.awaitEmpty()
 	defer close(d.stopped)
 	buffer := d.takeLarge()
 	for {

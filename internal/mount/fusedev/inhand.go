@@ -40,6 +40,7 @@ type held struct {
 	earlier, later *held
 	// done is closed once a write-back has been served, if anybody waits for that.
 	done chan struct{}
+	turn <-chan struct{} // see Device.Turn
 }
 
 // inHand has the requests that have been read and not answered, numbered in the order of reading.

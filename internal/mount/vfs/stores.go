@@ -26,19 +26,36 @@ func sumOf(data []byte, n uint64) uint64 {
 	return maphash.Bytes(seed, bytes.TrimRight(data[min(n*pageBytes, length):min((n+1)*pageBytes, length)], "\x00")) | 1
 }
 
-// WriteBack runs take, which hands pages to the client, or abandon if they would undo a write, or publish one that found no room. The kernel takes refused ones for clean, so they must go.
-// Answered says that the kernel no longer waits for it, so that it is too late to look for direct reads.
-func (f *File) WriteBack(offset uint64, data []byte, answered bool, take func() bool, abandon func()) {
-	pinned := !answered && f.mayBePinned(offset, data)
+// A WriteBack is the kernel's request.
+type WriteBack struct {
+	Offset uint64
+	Data   []byte
+	// Answered says that the kernel no longer waits for it, so that it is too late to look for direct reads.
+	Answered bool
+	// Checked, if not nil, is called once the kernel need not keep the pages any longer. It may wait.
+	Checked func()
+	// Take hands the pages to the client. Abandon runs instead if they would undo a write, or publish one that found no room.
+	Take    func() bool
+	Abandon func()
+}
+
+// WriteBack has refused pages dropped, since the kernel takes them for clean.
+func (f *File) WriteBack(w WriteBack) {
+	data, s, taken := w.Data, pagesOf(w.Offset, w.Offset+uint64(len(w.Data))), false
+	pinned := !w.Answered && f.mayBePinned(w.Offset, data)
+	f.mu.Lock()
+	harmful := f.wouldHarm(s) // which is forgotten once the pages have gone
+	if f.mu.Unlock(); w.Checked != nil {
+		w.Checked()
+	}
 	f.copying.RLock()
 	defer f.copying.RUnlock()
 	f.mu.Lock()
 	defer f.unlock()
-	s, taken := pagesOf(offset, offset+uint64(len(data))), false
-	if s.from < f.refused.to && f.refused.from < s.to || slices.ContainsFunc(f.pagesIn(s), func(index uint64) bool { return f.pages[index].stale }) {
-		f.unlocked(abandon)
+	if harmful || f.wouldHarm(s) {
+		f.unlocked(w.Abandon)
 	} else {
-		f.unlocked(func() { taken = take() })
+		f.unlocked(func() { taken = w.Take() })
 	}
 	if f.wroteBack <= f.copiedAfter {
 		f.wroteBackTo = s
@@ -53,6 +70,10 @@ func (f *File) WriteBack(offset uint64, data []byte, answered bool, take func() 
 	if f.notePins(s, pinned); !taken {
 		f.recall()
 	}
+}
+
+func (f *File) wouldHarm(s span) bool {
+	return s.from < f.refused.to && f.refused.from < s.to || slices.ContainsFunc(f.pagesIn(s), func(index uint64) bool { return f.pages[index].stale })
 }
 
 // TakeStores returns once the client has all that was stored to maps of the range.

@@ -315,7 +315,7 @@ func (w *world) MaySeek(uint32) bool { return false }
 func (w *world) WriteBack(paddock.Inode) {
 	if locked(w, func() bool { return w.stored }) {
 		w.say("written back")
-		w.file.WriteBack(0, locked(w, func() []byte { w.stored = false; return w.pages[0] }), false, func() bool { return true }, func() { w.say("abandoned") })
+		w.file.WriteBack(vfs.WriteBack{Data: locked(w, func() []byte { w.stored = false; return w.pages[0] }), Take: func() bool { return true }, Abandon: func() { w.say("abandoned") }})
 	}
 }
 
