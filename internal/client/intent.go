@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"syscall"
 	"time"
@@ -35,8 +34,13 @@ type intent struct {
 	calls, storing int
 	// reported closes once the draft's latest report has its answer.
 	reported chan struct{}
-	// refused has no bytes. It says where the part would have gone whose refusal has failed the draft.
-	refused []*piece
+
+	// The rest is for intent_refused.go. Refused has the writes that were refused before the draft had a loss.
+	refused []schema.Span
+	// leftAt is the last version of the file that is known to be from before the epoch's fence, or nil.
+	leftAt *uint64
+	// queuedUnder is the life of a report that has yet to read what is missing, or nil.
+	queuedUnder *life
 }
 
 // needsIntent reports whether the intent must outlast a commit of that many pieces. It needs file.mu.
@@ -104,15 +108,19 @@ func (d *draft) beginIntent(ctx context.Context) error {
 }
 
 func (d *draft) sendIntent(ctx context.Context, request api.SetIntentRequest) error {
+	return d.sendIntentUnder(ctx, d.life, request)
+}
+
+func (d *draft) sendIntentUnder(ctx context.Context, under *life, request api.SetIntentRequest) error {
 	request.Inode = d.file.inode
-	_, err := changeUnder(ctx, d.file.client, d.life, Caller{}, request.Inode.Partition(), api.SetIntent, &request)
+	_, err := changeUnder(ctx, d.file.client, under, Caller{}, request.Inode.Partition(), api.SetIntent, &request)
 	return err
 }
 
 func (d *draft) noteIntent(stored bool) {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
-	d.intent.stored, d.intent.mayBeStored = stored, stored
+	d.intent.stored, d.intent.mayBeStored, d.intent.leftAt = stored, stored, new(d.file.attr.Version)
 }
 
 // noteCreated is for the handle of a create, which has stored the intent.
@@ -235,17 +243,10 @@ func (d *draft) dropIntentIfDue() (dropping bool) {
 }
 
 // reportLoss tells the servers of the draft's loss, or that each of its writers has had the error. It needs file.mu.
-// On full disks an error excuses nothing, since so many programs go on regardless.
 // Only the first report is sure to come before any intent of a later draft.
 func (d *draft) reportLoss(first, heard bool) {
-	noRoom := errors.Is(d.loss.err, syscall.ENOSPC)
-	loss := &schema.Intent{Number: d.loss.number, Version: d.loss.version, NoRoom: noRoom, Lasting: !heard && !d.loss.deserted, Missing: d.loss.missing}
-	if heard && !noRoom {
-		loss.State = schema.Unfinished
-	}
-	d.report(func(ctx context.Context) error {
-		return d.sendIntent(ctx, api.SetIntentRequest{Loss: loss, Writing: first})
-	})
+	request := api.SetIntentRequest{Loss: d.loss.asIntent(heard), Writing: first}
+	d.report(func(ctx context.Context) error { return d.sendMissing(ctx, d.life, request) })
 }
 
 // LeaveIncomplete marks the file so, though it drops nothing and fails nobody. It must come before Release.
@@ -271,8 +272,10 @@ func (h *Handle) LeaveIncomplete() {
 }
 
 // report makes a call in the background, after the draft's earlier ones, until it has an answer or the epoch has ended. It needs file.mu.
-func (d *draft) report(call func(context.Context) error) {
-	c, ctx := d.file.client, d.life.lease.Context()
+func (d *draft) report(call func(context.Context) error) { d.reportUnder(d.life, call) }
+
+func (d *draft) reportUnder(under *life, call func(context.Context) error) {
+	c, ctx := d.file.client, under.lease.Context()
 	if ctx.Err() != nil {
 		return
 	}

@@ -30,7 +30,7 @@ const (
 var errHeld = fmt.Errorf("the mount is held until it rejoins: %w: %w", paddock.ErrFenced, syscall.EROFS)
 
 // A life is what the client holds under one epoch. Whatever starts in a
-// life ends with it: no call and no byte is ever carried over to the next.
+// life ends with it: no call and no byte is ever carried over to the next. Only word of what it has lost is (intent_refused.go).
 //
 // Between two lives the client is held. It reads, and refuses every change, because the
 // tasks of its node may have been given to another. Only Rejoin ends that.
@@ -335,8 +335,12 @@ func (c *Client) follow(ctx context.Context, ended *life, o order) (*life, error
 	c.mu.Lock()
 	c.life = next
 	c.mu.Unlock()
+	c.reportEarlierLives(next)
 	next.lease.Announce()
 	next.lease.AwaitAnnouncement(ctx)
+	reporting, cancel := context.WithTimeout(ctx, reportPatience)
+	defer cancel()
+	_ = c.awaitReports(reporting, 0) // the caller's next step may be on another node
 	c.reportPrograms()
 	close(ended.followed)
 	return next, err

@@ -1,10 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,7 +38,7 @@ type loss struct {
 	number     uint64
 	err        error
 	version    uint64        // of the file, which lacks the writes; the servers may know a later one
-	missing    []schema.Span // as in schema.Intent
+	missing    []schema.Span // as in schema.Intent; guarded by file.mu
 	draft      *draft        // whose writes they were, or nil
 	deserted   bool          // the writer had gone before, so nobody is left to hear
 	ordered    bool          // a map may tell of the writes
@@ -51,6 +50,21 @@ type loss struct {
 
 func (l *loss) isTold() bool { return len(l.unheard) == 0 }
 
+func (ls *losses) isTold(l *loss) bool {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	return l.isTold()
+}
+
+// asIntent leaves out what is Missing. On full disks an error excuses nothing, since so many programs go on regardless.
+func (l *loss) asIntent(heard bool) *schema.Intent {
+	intent := &schema.Intent{Number: l.number, Version: l.version, NoRoom: errors.Is(l.err, syscall.ENOSPC), Lasting: !heard && !l.deserted}
+	if heard && !intent.NoRoom {
+		intent.State = schema.Unfinished
+	}
+	return intent
+}
+
 // noteLoss follows the failure of a draft that had accepted or refused bytes. It needs file.mu.
 func (d *draft) noteLoss() {
 	version := d.file.attr.Version
@@ -60,54 +74,8 @@ func (d *draft) noteLoss() {
 	unheard := slices.Collect(maps.Keys(d.writers))
 	d.loss = &loss{err: d.err, draft: d, ordered: d.ordered, version: version, deserted: d.pin != nil, unheard: unheard, missing: d.missing()}
 	d.file.client.losses.add(&d.file.attr, d.file.inode, d.loss)
+	d.oweReport()
 	d.reportLoss(true, len(unheard) == 0)
-}
-
-// missing returns spans that cover all that the draft loses. It returns none if stores to a map may be lost, which could be anywhere. It needs file.mu.
-func (d *draft) missing() (spans []schema.Span) {
-	if d.hasStores || d.mapped {
-		return nil
-	}
-	byStart := func(a, b *piece) int { return cmp.Compare(a.start, b.start) }
-	for _, p := range slices.SortedFunc(slices.Values(slices.Concat(d.pieces, d.intent.refused)), byStart) {
-		span := schema.Span{From: p.start, To: p.end()}
-		if p.appended {
-			span.To = math.MaxInt64 // another node's appends would have moved it
-		}
-		if last := len(spans) - 1; last >= 0 && (span.From <= spans[last].To || len(spans) == schema.MaxMissing) {
-			spans[last].To = max(spans[last].To, span.To)
-		} else {
-			spans = append(spans, span)
-		}
-	}
-	return spans
-}
-
-// failInOutage fails the draft if an outage has kept a part out of it. Or else a program that ignores the error would go on, and leave a gap.
-// A killed process fails nobody, and a refusal such as ENOSPC is for its caller alone, as on a local disk.
-func (d *draft) failInOutage(ctx context.Context, part *Part, cause error) (failed bool) {
-	if part.Mapped || !paddock.Transient(cause) || ctx.Err() != nil {
-		return false
-	}
-	d.file.mu.Lock()
-	defer d.file.mu.Unlock()
-	if d.failure() != nil {
-		return false
-	}
-	d.intent.refused = []*piece{{start: part.Offset, length: len(part.Data), appended: part.Append}}
-	if d.fail(cause); d.loss == nil {
-		d.noteLoss()
-		d.dropIntentIfDue()
-	}
-	return true
-}
-
-// RefuseWrite takes the error of a part that may not have reached WritePart.
-func (h *Handle) RefuseWrite(ctx context.Context, part *Part, cause error) {
-	if h.draft != nil && h.draft.failInOutage(ctx, part, cause) {
-		h.draft.awaitWithdrawal()
-		h.told(ctx)
-	}
 }
 
 // told notes that the handle's program has had an error. Until the draft fails, that counts only for deserted pieces.

@@ -110,7 +110,7 @@ func (d *draft) committed(attr *api.Attr) {
 	if r := d.lastCommit.rider; r != nil && attr.Mtime == r.request.Mtime {
 		r.made = attr
 	}
-	d.intent.stored, d.intent.mayBeStored = d.lastCommit.unclosed, d.lastCommit.unclosed
+	d.intent.stored, d.intent.mayBeStored, d.intent.leftAt = d.lastCommit.unclosed, d.lastCommit.unclosed, new(attr.Version)
 	if d.sent.version+1 == attr.Version {
 		d.sent.version++
 	}

@@ -85,13 +85,15 @@ type draft struct {
 
 // draftUnder returns the draft for a handle that was opened under that life. It needs f.mu.
 func (f *file) draftUnder(under *life) *draft {
-	if f.draft != nil && f.draft.life == under {
-		return f.draft
+	d := f.draft
+	if d == nil || d.life != under {
+		d = &draft{file: f, life: under, writing: make(chan struct{}, 1), publishing: make(chan struct{}, 1), stalled: wait.NewBell(),
+			writers: map[writer]uint64{}}
 	}
-	d := &draft{file: f, life: under, writing: make(chan struct{}, 1), publishing: make(chan struct{}, 1), stalled: wait.NewBell(),
-		writers: map[writer]uint64{}}
 	if under.ended() == nil {
-		f.draft = d
+		if f.draft = d; under.lease.Left() > 0 {
+			d.intent.leftAt = new(f.attr.Version)
+		}
 	}
 	return d
 }

@@ -110,7 +110,7 @@ func (d *draft) checkPartition(ctx context.Context) error {
 // refuse leaves the calls that came before the part in the draft, unless an outage is the cause or some of its own call has taken effect.
 // Then the draft fails, but on full disks those calls are published first.
 func (d *draft) refuse(ctx context.Context, part *Part, cause error) error {
-	if cause = cmp.Or(d.life.ended(), cause); d.failInOutage(ctx, part, cause) {
+	if cause = cmp.Or(d.life.ended(), cause); d.noteRefusal(ctx, part, cause) {
 		return cause
 	}
 	d.file.mu.Lock()

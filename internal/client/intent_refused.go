@@ -1,0 +1,180 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
+
+// A program may ignore the error of a write, and go on. So the file lacks the bytes of each write that an outage, a loss or a fence has refused.
+//
+// After a sync the servers have no intent for a fence to break, and a fenced epoch reports nothing. So the mount's next epoch does.
+// That report counts only if the file still has the version that the draft left: a later one may be a rerun's.
+
+// RefuseWrite takes the error of a part that may not have reached WritePart.
+func (h *Handle) RefuseWrite(ctx context.Context, part *Part, cause error) {
+	if h.draft != nil && h.draft.noteRefusal(ctx, part, cause) {
+		h.draft.awaitWithdrawal()
+		h.told(ctx)
+	}
+}
+
+// noteRefusal reports whether it has failed the draft, as it does in an outage.
+// A killed process fails nobody, and a refusal such as ENOSPC is for its caller alone, as on a local disk.
+func (d *draft) noteRefusal(ctx context.Context, part *Part, cause error) (failed bool) {
+	if part.Mapped || len(part.Data) == 0 || ctx.Err() != nil {
+		return false
+	}
+	d.file.mu.Lock()
+	counts := d.loss != nil || d.life.ended() != nil || d.err == nil && paddock.Transient(cause)
+	d.file.mu.Unlock()
+	if !counts {
+		return false
+	}
+	span := d.restOfCall(part)
+	defer func() { d.reportLate(d.file.client.latest()) }()
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	if d.loss != nil {
+		d.widenLoss(span)
+		return false
+	}
+	if spans := joinSpans(d.intent.refused, span); !slices.Equal(spans, d.intent.refused) {
+		d.intent.refused = spans
+		d.oweReport()
+	}
+	if d.life.ended() != nil {
+		return false
+	}
+	if d.fail(cause); d.loss == nil {
+		d.noteLoss()
+		d.dropIntentIfDue()
+	}
+	return true
+}
+
+// restOfCall returns where a part would have gone, with the later ones that the kernel will not send after an error.
+func (d *draft) restOfCall(part *Part) schema.Span {
+	var length uint64
+	if part.Call != nil && part.Call.Length != nil {
+		length = min(part.Call.Length(), maxCallBytes)
+	}
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	if d.call != nil && d.mayContinue(part) {
+		length -= min(length, uint64(d.callBytes))
+	}
+	return lostSpan(part.Offset, max(length, uint64(len(part.Data))), part.Append)
+}
+
+func lostSpan(start, length uint64, appended bool) schema.Span {
+	if appended {
+		return schema.Span{From: start, To: math.MaxInt64} // another node's appends would have moved it
+	}
+	return schema.Span{From: start, To: start + length}
+}
+
+// joinSpans returns at most schema.MaxMissing spans, in order, that cover all the given ones.
+func joinSpans(spans []schema.Span, more ...schema.Span) (joined []schema.Span) {
+	byStart := func(a, b schema.Span) int { return cmp.Compare(a.From, b.From) }
+	for _, span := range slices.SortedFunc(slices.Values(slices.Concat(spans, more)), byStart) {
+		if last := len(joined) - 1; last >= 0 && (span.From <= joined[last].To || len(joined) == schema.MaxMissing) {
+			joined[last].To = max(joined[last].To, span.To)
+		} else {
+			joined = append(joined, span)
+		}
+	}
+	return joined
+}
+
+// missing returns spans that cover all that the draft loses. It returns none if stores to a map may be lost, which could be anywhere. It needs file.mu.
+func (d *draft) missing() []schema.Span {
+	if d.loss != nil {
+		return d.loss.missing
+	} else if d.hasStores || d.mapped {
+		return nil
+	}
+	var dropped []schema.Span
+	for _, p := range d.pieces {
+		dropped = append(dropped, lostSpan(p.start, uint64(p.length), p.appended))
+	}
+	return joinSpans(d.intent.refused, dropped...)
+}
+
+// widenLoss needs file.mu.
+func (d *draft) widenLoss(span schema.Span) {
+	l, spans := d.loss, joinSpans(d.loss.missing, span)
+	if len(l.missing) == 0 || slices.Equal(spans, l.missing) {
+		return
+	}
+	l.missing = spans
+	if d.oweReport(); d.intent.queuedUnder == d.life {
+		return
+	}
+	d.intent.queuedUnder = d.life
+	request := api.SetIntentRequest{Loss: l.asIntent(d.file.client.losses.isTold(l)), Writing: true}
+	d.report(func(ctx context.Context) error {
+		d.file.mu.Lock()
+		d.intent.queuedUnder = nil
+		emptied := d.file.attr.EmptiedAt > l.version // so the epoch's intent may be a later draft's
+		d.file.mu.Unlock()
+		if emptied {
+			d.file.client.unreported.Delete(d)
+			return nil
+		}
+		return d.sendMissing(ctx, d.life, request)
+	})
+}
+
+// oweReport is for bytes that the file has just been found to lack. It needs file.mu.
+func (d *draft) oweReport() {
+	if !d.intent.stored && d.intent.leftAt != nil {
+		d.file.client.unreported.Store(d, nil)
+	}
+}
+
+// sendMissing sends a report with all that the draft has lost by now.
+func (d *draft) sendMissing(ctx context.Context, under *life, request api.SetIntentRequest) error {
+	loss := *request.Loss
+	d.file.mu.Lock()
+	loss.Missing, request.Loss = d.missing(), &loss
+	d.file.mu.Unlock()
+	err := d.sendIntentUnder(ctx, under, request)
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	setsMissing := request.Writing || under != d.life // a revision keeps what the servers have
+	if setsMissing && !paddock.Transient(err) && !errors.Is(err, paddock.ErrFenced) && slices.Equal(loss.Missing, d.missing()) {
+		d.file.client.unreported.Delete(d)
+	}
+	return err
+}
+
+// reportLate has a later life report what the draft's own could not.
+func (d *draft) reportLate(under *life) {
+	d.file.mu.Lock()
+	defer d.file.mu.Unlock()
+	if _, owed := d.file.client.unreported.Load(d); !owed || under == d.life || d.life.ended() == nil || d.intent.queuedUnder == under {
+		return
+	}
+	d.intent.queuedUnder = under
+	loss := &schema.Intent{Number: d.file.client.losses.number(), Version: *d.intent.leftAt, State: schema.Unfinished}
+	d.reportUnder(under, func(ctx context.Context) error {
+		d.file.mu.Lock()
+		d.intent.queuedUnder = nil
+		d.file.mu.Unlock()
+		return d.sendMissing(ctx, under, api.SetIntentRequest{Loss: loss})
+	})
+}
+
+// reportEarlierLives must come before the life lets any change in.
+func (c *Client) reportEarlierLives(next *life) {
+	for d := range c.unreported.Range {
+		d.(*draft).reportLate(next)
+	}
+}
