@@ -380,6 +380,8 @@ type Write struct {
 	Piece  schema.Piece
 	// Unused is how many of the piece's last bytes are left out of the file.
 	Unused uint32
+	// Mapped marks pages of a map, of which any byte may be the file's own. Level 1 takes them for written, as it takes any change.
+	Mapped bool
 }
 
 // An AllocateRequest is fallocate(2).

@@ -2773,8 +2773,8 @@ func (z *UserNamespace) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Start)
 	o = msgp.AppendBool(o, z.Append)
 	o, err = z.Token.MarshalMsg(o)
@@ -2788,6 +2788,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint32(o, z.Unused)
+	o = msgp.AppendBool(o, z.Mapped)
 	return
 }
 
@@ -2840,6 +2841,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Mapped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mapped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2854,6 +2863,6 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Piece.Msgsize() + msgp.Uint32Size
+	s = 1 + msgp.Uint64Size + msgp.BoolSize + z.Token.Msgsize() + z.Piece.Msgsize() + msgp.Uint32Size + msgp.BoolSize
 	return
 }

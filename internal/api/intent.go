@@ -21,4 +21,6 @@ type SetIntentRequest struct {
 	Writing bool
 	// Loss reports writes that the mount has dropped. It replaces an earlier report with its Number.
 	Loss *schema.Intent
+	// Within, unless it is 0, promises that no write will pass that offset before the next such request. Level 1 ignores it, so the writes may then be anywhere.
+	Within uint64
 }

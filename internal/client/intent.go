@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
 	"syscall"
 	"time"
@@ -32,6 +33,8 @@ type intent struct {
 	stored, mayBeStored bool
 	// calls counts the writes and truncations that rely on it, and have yet to end. storing counts those that are sending it.
 	calls, storing int
+	// within, unless it is 0, is the least offset that the servers may have been promised no write will pass.
+	within uint64
 	// reported closes once the draft's latest report has its answer.
 	reported chan struct{}
 
@@ -48,13 +51,19 @@ func (d *draft) needsIntent(pieces int) bool {
 	return d.err == nil && (d.intent.calls > 0 || pieces < len(d.pieces) || slices.ContainsFunc(d.handles, func(h *Handle) bool { return h.unfinished || h.mayStore }))
 }
 
+// covers reports whether a fence would count bytes up to that offset as lost.
+func (i *intent) covers(reach uint64) bool { return i.stored && (i.within == 0 || reach <= i.within) }
+
+// anyOffset is the reach of an append, or of stores to a map.
+const anyOffset = math.MaxInt64
+
 // holdIntent keeps the intent from being removed, until end has been called and the handle has finished.
-func (h *Handle) holdIntent() (stored bool, end func()) {
+func (h *Handle) holdIntent() (end func()) {
 	d := h.draft
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	d.intent.calls++
-	return d.intent.stored, func() {
+	return func() {
 		d.file.mu.Lock()
 		defer d.file.mu.Unlock()
 		d.intent.calls--
@@ -102,9 +111,28 @@ func (d *draft) storeIntent(ctx context.Context, send func() error) error {
 	return err
 }
 
-// beginIntent is storeIntent where no other call can take it along.
-func (d *draft) beginIntent(ctx context.Context) error {
-	return d.storeIntent(ctx, func() error { return d.sendIntent(ctx, api.SetIntentRequest{Writing: true}) })
+// ensureIntent is storeIntent for a write that reaches that offset, where no other call can take it along.
+//
+// A writer that begins within the file promises to stay there, so that its death costs only what a rerun in place can replace.
+// Its first write beyond that waits for one more commit. So one that reaches the end at once, and may well go on, promises nothing.
+func (d *draft) ensureIntent(ctx context.Context, reach uint64) error {
+	f, request := d.file, api.SetIntentRequest{Writing: true}
+	f.mu.Lock()
+	covered := d.intent.covers(reach)
+	if !d.intent.mayBeStored && reach < f.attr.Size {
+		d.intent.within, request.Within = f.attr.Size, f.attr.Size
+	}
+	f.mu.Unlock()
+	if covered {
+		return nil
+	}
+	err := d.storeIntent(ctx, func() error { return d.sendIntent(ctx, request) })
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err == nil && request.Within == 0 {
+		d.intent.within = 0
+	}
+	return err
 }
 
 func (d *draft) sendIntent(ctx context.Context, request api.SetIntentRequest) error {
@@ -125,15 +153,13 @@ func (d *draft) noteIntent(stored bool) {
 
 // noteCreated is for the handle of a create, which has stored the intent.
 func (h *Handle) noteCreated() {
-	_, end := h.holdIntent()
-	defer end()
+	defer h.holdIntent()()
 	h.draft.noteIntent(true)
 }
 
 // truncate sends a request that sets the size, and has it store the handle's intent.
 func (h *Handle) truncate(ctx context.Context, under *life, who Caller, request api.SetAttrRequest) (attr api.Attr, err error) {
-	_, end := h.holdIntent()
-	defer end()
+	defer h.holdIntent()()
 	request.Unclosed = true
 	err = h.draft.storeIntent(ctx, func() (err error) {
 		attr, err = h.file.client.sendSetAttr(ctx, under, who, request)
@@ -175,12 +201,8 @@ func (h *Handle) IntendStores(ctx context.Context, mayBeStoredTo func() bool) er
 		storer.mayStore = true
 	}
 	f.mu.Unlock()
-	stored, end := storers[0].holdIntent()
-	defer end()
-	if stored {
-		return nil
-	}
-	if err := d.beginIntent(ctx); storers[0].Err() == nil { // a fence must not kill a reader
+	defer storers[0].holdIntent()()
+	if err := d.ensureIntent(ctx, anyOffset); storers[0].Err() == nil { // a fence must not kill a reader
 		return err
 	}
 	return nil
@@ -252,7 +274,7 @@ func (d *draft) reportLoss(first, heard bool) {
 // LeaveIncomplete marks the file so, though it drops nothing and fails nobody. It must come before Release.
 func (h *Handle) LeaveIncomplete() {
 	d := h.draft
-	_, end := h.holdIntent()
+	end := h.holdIntent()
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	mark := &schema.Intent{Number: d.file.client.losses.number(), Version: d.file.attr.Version, State: schema.Unfinished, Lasting: true}

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"math/rand/v2"
 	"os"
 	"syscall"
 	"testing"
@@ -145,4 +146,113 @@ func TestAMountLearnsWhetherAFileCouldReplaceAnother(t *testing.T) {
 		b.Must(b.Mounts[1].WriteFile("f", []byte("again")))
 		expect("once it is whole", false, 0)
 	})
+}
+
+// The file has "headtail" when the dead writer opens it.
+func TestARerunInPlaceReplacesWhatADeadWriterKeptWithinTheFile(t *testing.T) {
+	write := func(offset uint64) func(bench, *client.Handle) {
+		return func(b bench, h *client.Handle) { b.Must(h.WriteAt(b.Context(), []byte("lost"), offset)) }
+	}
+	publish := func(b bench, h *client.Handle) { b.Must(h.Publish(b.Context())) }
+	appends := func(b bench, h *client.Handle) {
+		b.Must(h.WritePart(b.Context(), client.Part{Data: []byte("lost"), Append: true}))
+	}
+	maps := func(b bench, h *client.Handle) { b.Must(h.IntendStores(b.Context(), func() bool { return true })) }
+	for name, test := range map[string]struct {
+		steps []func(bench, *client.Handle)
+		rerun string
+		want  bool
+	}{
+		"all of it":                    {[]func(bench, *client.Handle){write(0), publish, write(4)}, "HEADTAIL", true},
+		"some of it":                   {[]func(bench, *client.Handle){write(0)}, "HEADTAI", false},
+		"a first write beyond the end": {[]func(bench, *client.Handle){write(5)}, "HEADTAIL", false},
+		"a later one":                  {[]func(bench, *client.Handle){write(0), publish, write(5)}, "HEADTAIL", false},
+		"an append":                    {[]func(bench, *client.Handle){write(0), appends}, "HEADTAIL", false},
+		"a map":                        {[]func(bench, *client.Handle){write(0), maps}, "HEADTAIL", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(b bench) {
+				b.Must(errors.Join(b.Mounts[1].WriteFile("current", []byte("old")), b.Mounts[1].WriteFile("f", []byte("headtail"))))
+				h := b.create("f", os.O_RDWR)
+				for _, step := range test.steps {
+					step(b, h)
+				}
+				b.client.Abandon()
+				b.Must(b.Fence(b.client.Epoch()))
+				if overwrite(0, test.rerun)(b); b.replacesWithRetries() != test.want {
+					t.Errorf("whether the file replaced another is not %v", test.want)
+				}
+			})
+		})
+	}
+}
+
+func TestAMoveThatOnlyTheKernelRefusedBarsTheCopyOfAnIncompleteFile(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, h, other, mover := b.Context(), b.create("f", os.O_WRONLY), b.Mounts[1].Client(), client.Caller{Thread: 7}
+		b.Must(errors.Join(b.Mounts[1].WriteFile("current", []byte("old")), b.Mounts[1].WriteFile("unrelated", []byte("old"))))
+		refuse := func() { other.ExpectMove(mover, schema.Link{Dir: paddock.Root, Name: "f"}, h.Inode(), "current", nil) }
+		open := func() error {
+			source, err := other.Open(ctx, mover, h.Inode(), os.O_RDONLY)
+			if err == nil {
+				source.Release()
+			}
+			return err
+		}
+		refuse()
+		b.expectErrno("the open of a living writer's file", open(), 0)
+		b.client.Abandon()
+		refuse()
+		b.expectErrno("the open of a dead one's", open(), syscall.EIO)
+		b.expectErrno("a second", open(), 0)
+		refuse()
+		b.expectErrno("an unlink of another name", other.Unlink(ctx, mover, paddock.Root, "unrelated"), 0)
+		b.expectErrno("that of the target", other.Unlink(ctx, mover, paddock.Root, "current"), syscall.EIO)
+	})
+}
+
+func TestARerunInPlaceIsRefusedNoName(t *testing.T) {
+	const tiles = 200
+	for name, publishes := range map[string]bool{"at once": false, "tile by tile": true} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(b bench) {
+				ctx := b.Context()
+				b.Must(errors.Join(b.Mounts[1].WriteFile("current", []byte("old")), b.create("f", os.O_WRONLY).WriteAt(ctx, []byte("lost"), 0)))
+				b.client.Abandon()
+				b.Must(b.Fence(b.client.Epoch()))
+				truncate(4 * tiles)(b)
+				h := b.openThere("f")
+				for _, tile := range rand.New(rand.NewPCG(1, 2)).Perm(tiles) {
+					if b.Must(h.WriteAt(ctx, []byte("tile"), uint64(4*tile))); publishes {
+						b.Must(h.Publish(ctx))
+					}
+				}
+				b.Must(errors.Join(h.Close(ctx), b.Mounts[1].Rename("f", "current", 0)))
+			})
+		})
+	}
+}
+
+func TestThePagesOfAMapReplaceOnlyWhatMayHaveBeenStores(t *testing.T) {
+	for name, dies := range map[string]bool{"a dropped write": false, "a dead writer": true} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(b bench) {
+				ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+				b.Must(errors.Join(b.Mounts[1].WriteFile("current", []byte("old")), h.WriteAt(ctx, []byte("lost"), 4)))
+				if dies {
+					b.client.Abandon()
+					b.Must(b.Fence(b.client.Epoch()))
+				} else {
+					b.expectErrno("giving up", h.Abandon(syscall.EIO), syscall.EIO)
+					b.expectErrno("the close", h.Close(ctx), syscall.EIO)
+				}
+				truncate(8)(b)
+				mapper := b.openThere("f")
+				b.Must(errors.Join(mapper.WritePart(ctx, client.Part{Data: make([]byte, 8), Mapped: true}), mapper.Close(ctx)))
+				if got := b.replacesWithRetries(); got != dies {
+					t.Errorf("the file replaced another: %v", got)
+				}
+			})
+		})
+	}
 }

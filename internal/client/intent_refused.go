@@ -1,10 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/paddockfs/paddock"
@@ -75,22 +73,13 @@ func (d *draft) restOfCall(part *Part) schema.Span {
 
 func lostSpan(start, length uint64, appended bool) schema.Span {
 	if appended {
-		return schema.Span{From: start, To: math.MaxInt64} // another node's appends would have moved it
+		return schema.Span{From: start, To: anyOffset} // another node's appends would have moved it
 	}
 	return schema.Span{From: start, To: start + length}
 }
 
-// joinSpans returns at most schema.MaxMissing spans, in order, that cover all the given ones.
-func joinSpans(spans []schema.Span, more ...schema.Span) (joined []schema.Span) {
-	byStart := func(a, b schema.Span) int { return cmp.Compare(a.From, b.From) }
-	for _, span := range slices.SortedFunc(slices.Values(slices.Concat(spans, more)), byStart) {
-		if last := len(joined) - 1; last >= 0 && (span.From <= joined[last].To || len(joined) == schema.MaxMissing) {
-			joined[last].To = max(joined[last].To, span.To)
-		} else {
-			joined = append(joined, span)
-		}
-	}
-	return joined
+func joinSpans(spans []schema.Span, more ...schema.Span) []schema.Span {
+	return schema.JoinSpans(schema.MaxMissing, spans, more)
 }
 
 // missing returns spans that cover all that the draft loses. It returns none if stores to a map may be lost, which could be anywhere. It needs file.mu.
@@ -134,7 +123,11 @@ func (d *draft) widenLoss(span schema.Span) {
 
 // oweReport is for bytes that the file has just been found to lack. It needs file.mu.
 func (d *draft) oweReport() {
-	if !d.intent.stored && d.intent.leftAt != nil {
+	reach := uint64(anyOffset)
+	if spans := d.missing(); len(spans) > 0 {
+		reach = spans[len(spans)-1].To
+	}
+	if !d.intent.covers(reach) && d.intent.leftAt != nil {
 		d.file.client.unreported.Store(d, nil)
 	}
 }

@@ -98,6 +98,11 @@ func (c *Client) Link(ctx context.Context, who Caller, inode, dir paddock.Inode,
 
 // Unlink is unlink(2).
 func (c *Client) Unlink(ctx context.Context, who Caller, dir paddock.Inode, name string) error {
+	if err := c.checkNoCopy(ctx, who, func(move refusedMove) bool {
+		return move.to == schema.Link{Name: name} && move.from != schema.Link{Dir: dir, Name: name}
+	}); err != nil {
+		return err
+	}
 	c.habits.wrote(dir)
 	_, err := change(ctx, c, who, dir.Partition(), api.Remove, &api.RemoveRequest{Dir: dir, Name: name})
 	return err

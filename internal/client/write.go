@@ -101,15 +101,12 @@ func (d *draft) writeInTurn(ctx context.Context, part Part) error {
 		return err
 	}
 	if !part.Mapped && !part.Synced {
-		stored, end := part.through.holdIntent()
-		defer end()
-		if !stored {
-			err := d.beginIntent(ctx)
-			if err != nil && ctx.Err() != nil && d.file.hasPiece(func(*piece) bool { return true }) {
-				return d.abandon(err) // so that no earlier write of a killed process lands later
-			} else if err != nil {
-				return d.refuse(ctx, &part, err)
-			}
+		defer part.through.holdIntent()()
+		err := d.ensureIntent(ctx, lostSpan(part.Offset, uint64(len(part.Data)), part.Append).To)
+		if err != nil && ctx.Err() != nil && d.file.hasPiece(func(*piece) bool { return true }) {
+			return d.abandon(err) // so that no earlier write of a killed process lands later
+		} else if err != nil {
+			return d.refuse(ctx, &part, err)
 		}
 	}
 	return d.accept(ctx, part)

@@ -186,7 +186,7 @@ func writesOf(pieces []*piece) []api.Write {
 	writes := make([]api.Write, len(pieces))
 	for i, p := range pieces {
 		writes[i] = *p.write
-		writes[i].Unused = p.write.Piece.Length - uint32(p.length)
+		writes[i].Unused, writes[i].Mapped = p.write.Piece.Length-uint32(p.length), p.mapped
 	}
 	return writes
 }

@@ -29,6 +29,18 @@ type Tx interface {
 	Fail(err error)
 }
 
+// A Prefetcher is a Tx that can read many keys at once.
+type Prefetcher interface {
+	Prefetch(keys []Key)
+}
+
+// Prefetch is for keys that the transaction is about to Get, so that their round trips overlap. It may compare them.
+func Prefetch(tx Tx, keys []Key) {
+	if prefetcher, ok := tx.(Prefetcher); ok {
+		prefetcher.Prefetch(keys)
+	}
+}
+
 // A Peeker is a Tx that can read a key without comparing it.
 type Peeker interface {
 	Peek(k Key) []byte

@@ -68,7 +68,9 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return r.end(fs.spareDeparted(&r, at, dir, out))
 	}
 	now := dentry.Sighting{At: at, Name: schema.Link{Dir: r.inode, Name: name}, Inode: answer.Inode, Kind: answer.Mode & syscall.S_IFMT, Target: answer.Target, When: r.ctx.began}
-	now.Doubtful = r.isDoubtfulSource(&answer.Attr)
+	if answer.MayLackBytes {
+		fs.watchDoubtful(&r, &now)
+	}
 	source, refusal := fs.renameSource(&r, now)
 	if refusal != nil {
 		return r.end(refusal)
@@ -271,6 +273,9 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: fs.nodes.Inode(in.Newdir), ToName: to, Flags: in.Flags}
 	source, target := dentry.Place{Parent: in.NodeId, Name: from}, dentry.Place{Parent: in.Newdir, Name: to}
 	fs.leases.Heard(r.thread())
+	if err := fs.checkBackupForCopy(&r, source, target); err != nil {
+		return r.endChange(err)
+	}
 	request.Source = fs.uncheckedAt(&r, source)
 	moving := []schema.Link{{Dir: request.FromDir, Name: from}, {Dir: request.ToDir, Name: to}}
 	if in.Flags&unix.RENAME_EXCHANGE == 0 {

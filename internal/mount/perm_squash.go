@@ -60,16 +60,21 @@ func (fs *filesystem) leadsTo(caller proc.Thread, call proc.Call, inode paddock.
 
 // inodeOf is for the outcome of an open, whose descriptor it closes.
 func (fs *filesystem) inodeOf(fd int, err error) (paddock.Inode, error) {
+	end, err := fs.statOf(fd, err)
+	return paddock.Inode(end.Ino), err
+}
+
+// statOf is inodeOf, and also gives the number of the mount, from Linux 5.8.
+func (fs *filesystem) statOf(fd int, err error) (end unix.Statx_t, _ error) {
 	if err != nil {
-		return 0, err
+		return end, err
 	}
 	defer unix.Close(fd)
-	var end unix.Statx_t
-	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &end); err != nil {
-		return 0, err
+	if err := unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO|unix.STATX_MNT_ID, &end); err != nil {
+		return unix.Statx_t{}, err
 	}
 	if unix.Mkdev(end.Dev_major, end.Dev_minor) != fs.number {
-		return 0, errElsewhere
+		return unix.Statx_t{}, errElsewhere
 	}
-	return paddock.Inode(end.Ino), nil
+	return end, nil
 }

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
 )
@@ -36,6 +38,8 @@ type tx struct {
 	changeBytes int
 	// puts is the latest put of each key, once there are too many to search.
 	puts map[kv.Key][]byte
+	// fetched has the values that Prefetch has read and compared.
+	fetched map[kv.Key][]byte
 	// broken is why a read failed, and failure what Fail was given.
 	broken, failure error
 
@@ -55,7 +59,7 @@ func newTx(ctx context.Context, s *Store, home paddock.Partition) *tx {
 // reset leaves the last attempt's other parts alone, since a leader on this server may have kept them as prepared.
 func (t *tx) reset() {
 	t.room.parts[0] = part{Partition: t.room.parts[0].Partition, Reads: t.room.reads[:0]}
-	t.parts, t.changeBytes, t.puts, t.broken, t.failure = t.room.parts[:], 0, nil, nil, nil
+	t.parts, t.changeBytes, t.puts, t.fetched, t.broken, t.failure = t.room.parts[:], 0, nil, nil, nil, nil
 }
 
 func (t *tx) close() {
@@ -93,6 +97,9 @@ func (t *tx) Get(k kv.Key) []byte {
 	if value, own := t.ownPut(p, k); own {
 		return value
 	}
+	if value, fetched := t.fetched[k]; fetched {
+		return value
+	}
 	if t.home != nil && p == &t.parts[0] {
 		value, at, err := t.home.get(t.ctx, k, t.ticket)
 		t.record(p, t.home.term.Number, read{From: k, At: at}, err)
@@ -102,6 +109,33 @@ func (t *tx) Get(k kv.Key) []byte {
 		return reply.Pairs[0].Value
 	}
 	return nil
+}
+
+func (t *tx) Prefetch(keys []kv.Key) {
+	keys = slices.DeleteFunc(slices.Clone(keys), func(k kv.Key) bool {
+		p := t.partOf(k)
+		return p == nil || t.home != nil && p == &t.parts[0]
+	})
+	replies := make([]*readReply, len(keys))
+	var reads errgroup.Group
+	for i, k := range keys {
+		reads.Go(func() (err error) {
+			request := &readRequest{Partition: k.Partition(), From: k, Ticket: t.ticket}
+			replies[i], err = ask(t.ctx, t.store, request.Partition, readCall, (*leader).serveRead, request)
+			return err
+		})
+	}
+	t.broken, t.fetched = cmp.Or(t.broken, reads.Wait()), make(map[kv.Key][]byte, len(keys))
+	for i, k := range keys {
+		p := t.partOf(k)
+		if p == nil {
+			return
+		}
+		t.record(p, replies[i].Term, replies[i].Read, nil)
+		if t.fetched[k] = nil; len(replies[i].Pairs) > 0 {
+			t.fetched[k] = replies[i].Pairs[0].Value
+		}
+	}
 }
 
 func (t *tx) Peek(k kv.Key) []byte {

@@ -42,6 +42,7 @@ The lease is 10 s. In the simulation, four fences are recorded in 27 ms with 20 
 
 ## What is left
 
-- The first rename of a directory reads each incomplete file beneath it. With 1,600 and round trips of 2 ms, its refusal took 9 s.
+- The first rename of a directory reads each incomplete file beneath it. With 1,600 and round trips of 2 ms, its refusal took 9 s, since each was read twice, in turn.
+  They are now read once, 64 together (`kv.Prefetch`). In the simulation that took it from 7.8 s to 1.1 s (`TestTheRefusalOfADirectoryTakesNoRoundTripForEachFile`). With a snapshot, each still takes a read of its own.
 - **No fence ends while a partition is down.** `status` now names the partition. The keeper cannot tell one that is down from one that only it is cut off from, and which still serves the fenced mount.
   To free the locks then would let the old holder write after the new one. A partition would have to stop serving when it has not heard from partition 0 for a lease, which would put clocks into the safety of writes. We did not build that.

@@ -132,4 +132,6 @@ func (t *keeper) MaxTime(k kv.Key, now int64) { t.save(k, nil, false); t.Tx.MaxT
 
 func (t *keeper) Peek(k kv.Key) []byte { return kv.Peek(t.Tx, k) }
 
+func (t *keeper) Prefetch(keys []kv.Key) { kv.Prefetch(t.Tx, keys) }
+
 func (t *keeper) ScanKeys(r kv.Range, limit int) []kv.Key { return kv.ScanKeys(t.Tx, r, limit) }

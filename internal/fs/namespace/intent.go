@@ -40,7 +40,11 @@ func (c *Call) SetIntent(r *api.SetIntentRequest) error {
 		}
 	}
 	if r.Loss == nil {
-		file.setWriting(c.Tx, r.ID.Epoch, r.Writing)
+		if was := file.setWriting(c.Tx, r.ID.Epoch, r.Writing); was || r.Within == 0 {
+			file.boundWriting(r.ID.Epoch) // a bound never narrows, so the order of two requests does not matter
+		} else {
+			file.boundWriting(r.ID.Epoch, schema.Span{To: min(r.Within, maxFileBytes)})
+		}
 	} else {
 		loss := *r.Loss
 		if loss.Epoch = r.ID.Epoch; loss.Number == 0 || loss.Version > file.Version || loss.State != schema.Lost && loss.State != schema.Unfinished ||
@@ -139,6 +143,11 @@ func (n node) addBroken(dirs ancestry, intent schema.Intent) (listings int) {
 // incompleteBeneath looks at the first files that a directory lists. It returns those that still bar its rename, and forgets the others.
 func (c *Call) incompleteBeneath(dir paddock.Inode) (files []node, more bool) {
 	rows, dirs := kv.ScanKeys(c.Tx, schema.IncompleteFiles.Of(dir), incompletePerStep), ancestryIn(c.Tx)
+	var records []kv.Key
+	for _, row := range rows {
+		records = append(records, schema.InodeKey(schema.Number[paddock.Inode](row, 1)))
+	}
+	kv.Prefetch(c.Tx, records)
 	for _, row := range rows {
 		if file, bars := listedAt(c.Tx, row); bars && dirs.isBeneath(file, dir) {
 			files = append(files, file)
@@ -178,9 +187,9 @@ func (n node) forgetIncomplete(tx kv.Tx) (done bool) {
 
 // setWriting leaves it to the caller to save the record.
 func (n node) setWriting(tx kv.Tx, epoch paddock.Epoch, is bool) (was bool) {
-	_, was = n.removeIntent(epoch, 0)
+	earlier, was := n.removeIntent(epoch, 0)
 	if is {
-		n.setIntents(append(n.intents(), schema.Intent{Epoch: epoch, State: schema.Writing, Version: n.Version, Lasting: true}))
+		n.setIntents(append(n.intents(), schema.Intent{Epoch: epoch, State: schema.Writing, Version: n.Version, Lasting: true, Missing: earlier.Missing}))
 	}
 	if key := schema.IntentKey(epoch, n.id); is && !was {
 		tx.Put(key, kv.CounterValue(1))
@@ -188,6 +197,17 @@ func (n node) setWriting(tx kv.Tx, epoch paddock.Epoch, is bool) (was bool) {
 		tx.Delete(key)
 	}
 	return was
+}
+
+// boundWriting says where the epoch may hold unpublished writes. With no spans that is anywhere.
+func (n node) boundWriting(epoch paddock.Epoch, spans ...schema.Span) {
+	intents := n.intents()
+	for i, intent := range intents {
+		if intent.State == schema.Writing && intent.Epoch == epoch {
+			intents[i].Missing = spans
+		}
+	}
+	n.setIntents(intents)
 }
 
 // forgetBrokenIntents is for a file that is being emptied. A mount that is writing it does not hear of that, so its intent stays.

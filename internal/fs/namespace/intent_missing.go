@@ -11,6 +11,9 @@ import (
 // A file lacks the bytes of a broken intent for as long as the two have the same version. So each change takes those intents along to the
 // version that it makes, and leaves one behind only when all that it was Missing has been overwritten or cut off.
 
+// maxGaps bounds the spans to which overwrites may split all that one file is Missing.
+const maxGaps = 1024
+
 // missing returns where the file may lack the intent's bytes.
 func missing(intent schema.Intent) []schema.Span {
 	if len(intent.Missing) == 0 {
@@ -41,16 +44,19 @@ func (c *Call) noteWrites(file node, r *api.PublishRequest) {
 	if len(r.OrIfExtents) > 0 || !file.hasIntentsBeside(c.Epoch) {
 		return
 	}
-	var spans []schema.Span
+	var written, pages []schema.Span
 	for _, w := range r.Writes {
-		if !w.Append {
-			spans = append(spans, schema.Span{From: w.Start, To: w.Start + uint64(w.Piece.Length-w.Unused)})
+		if span := (schema.Span{From: w.Start, To: w.Start + uint64(w.Piece.Length-w.Unused)}); w.Mapped {
+			pages = append(pages, span)
+		} else if !w.Append {
+			written = append(written, span)
 		}
 	}
-	if len(spans) > 0 {
-		c.replaceMissing(file, spans...)
+	overwrites := len(written) + len(pages)
+	if overwrites > 0 {
+		c.replaceMissing(file, written, pages)
 	}
-	if len(spans) < len(r.Writes) {
+	if overwrites < len(r.Writes) {
 		file.goOnAsLog()
 	}
 }
@@ -74,42 +80,54 @@ func (n node) goOnAsLog() {
 
 // replaceMissing follows markWritten in a change that overwrites the spans, or cuts them off.
 // That is nothing to a living writer, whose bytes may land later. A fenced one's intent may have yet to be broken.
-func (c *Call) replaceMissing(file node, spans ...schema.Span) {
+//
+// Nothing says which bytes of a map's pages were stored to. So those count only for a loss that may itself have been of stores.
+func (c *Call) replaceMissing(file node, spans, pages []schema.Span) {
+	intents, room := file.intents(), maxGaps
+	for _, intent := range intents {
+		room -= len(intent.Missing)
+	}
 	var kept []schema.Intent
-	for _, intent := range file.intents() {
+	for _, intent := range intents {
 		lacks := intent.Version == file.Version
 		if intent.State == schema.Writing {
 			lacks = intent.Epoch != c.Epoch && intent.Version != unknownVersion && StandingOf(c.Tx, file.id.Partition(), intent.Epoch).Fenced
 		}
 		if lacks {
-			intent.Missing = spansWithout(missing(intent), spans)
-		}
-		if lacks && len(intent.Missing) == 0 {
-			if intent.State == schema.Writing || !intent.Lasting {
-				continue
+			cuts := spans
+			if intent.WasAnywhere = intent.WasAnywhere || len(intent.Missing) == 0; intent.WasAnywhere {
+				cuts = slices.Concat(spans, pages)
 			}
-			intent.Version-- // it still owes one refusal, since a writer has not heard
+			room += len(intent.Missing)
+			intent.Missing = spansWithout(missing(intent), cuts, room)
+			room -= len(intent.Missing)
 		}
-		kept = append(kept, intent)
+		if !lacks || len(intent.Missing) > 0 {
+			kept = append(kept, intent)
+		}
 	}
 	file.setIntents(kept)
 }
 
-// spansWithout returns what the cuts leave of the spans. It passes over a cut that would leave too many.
-func spansWithout(spans, cuts []schema.Span) []schema.Span {
-	for _, cut := range cuts {
-		var left []schema.Span
-		for _, s := range spans {
-			if s.From < cut.From {
-				left = append(left, schema.Span{From: s.From, To: min(s.To, cut.From)})
+// spansWithout returns what the cuts leave of the spans. It passes over a cut that would split one when there are so many already.
+func spansWithout(spans, cuts []schema.Span, most int) (left []schema.Span) {
+	spans, cuts = schema.JoinSpans(len(spans), spans), schema.JoinSpans(len(cuts), cuts)
+	for i, s := range spans {
+		for ; len(cuts) > 0 && cuts[0].From < s.To; cuts = cuts[1:] {
+			cut := cuts[0]
+			if cut.To >= s.To {
+				s.To = cut.From
+				break // it may reach the next span
 			}
-			if s.To > cut.To {
-				left = append(left, schema.Span{From: max(s.From, cut.To), To: s.To})
+			if cut.From <= s.From {
+				s.From = max(s.From, cut.To)
+			} else if len(left)+len(spans)-i < most {
+				left, s.From = append(left, schema.Span{From: s.From, To: cut.From}), cut.To
 			}
 		}
-		if len(left) <= schema.MaxMissing {
-			spans = left
+		if s.From < s.To {
+			left = append(left, s)
 		}
 	}
-	return spans
+	return left
 }

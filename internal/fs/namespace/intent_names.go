@@ -98,7 +98,9 @@ func (c *Call) checkComplete(replaces bool, nodes ...node) error {
 			if again {
 				return errno
 			}
-			refusal = max(refusal, errno)
+			if refusal = max(refusal, errno); n.IsDir() {
+				c.Tx.Delete(schema.IncompleteKey(n.id, file.id)) // it bars nothing now
+			}
 		}
 		unfinished = unfinished || more
 	}

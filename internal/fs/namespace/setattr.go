@@ -79,7 +79,7 @@ func (c *Call) truncate(n node, r *api.SetAttrRequest) error {
 	if r.Unclosed {
 		n.setWriting(c.Tx, r.ID.Epoch, true)
 	}
-	c.replaceMissing(n, schema.Span{From: r.Size, To: maxFileBytes})
+	c.replaceMissing(n, []schema.Span{{From: r.Size, To: maxFileBytes}}, nil)
 	if r.Size <= n.Size {
 		n.unreserve(c.Tx, schema.Span{From: r.Size, To: maxFileBytes})
 	}

@@ -1,6 +1,9 @@
 package schema
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
 )
@@ -25,11 +28,27 @@ type Intent struct {
 	Lasting bool
 	State   IntentState
 	// Missing has the bytes that were lost, and have not been overwritten or cut off since. If it is empty they may be anywhere, so level 1 can drop it.
+	// While the epoch is Writing, it has those that its death could lose.
 	Missing []Span
+	// WasAnywhere says that Missing is what overwrites have left of every offset. Level 1 drops the two together.
+	WasAnywhere bool
 }
 
-// MaxMissing bounds an intent's spans.
+// MaxMissing bounds the spans that a mount reports for one loss.
 const MaxMissing = 16
+
+// JoinSpans returns at most so many spans, in order and apart, that cover all the given ones.
+func JoinSpans(most int, spans ...[]Span) (joined []Span) {
+	byStart := func(a, b Span) int { return cmp.Compare(a.From, b.From) }
+	for _, span := range slices.SortedFunc(slices.Values(slices.Concat(spans...)), byStart) {
+		if last := len(joined) - 1; last >= 0 && (span.From <= joined[last].To || len(joined) == most) {
+			joined[last].To = max(joined[last].To, span.To)
+		} else {
+			joined = append(joined, span)
+		}
+	}
+	return joined
+}
 
 // An IntentState says what has become of an intent's writes.
 type IntentState uint8

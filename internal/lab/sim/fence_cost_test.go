@@ -93,3 +93,38 @@ func TestADirectoryIsRefusedWhileItsFilesAreStillBeingListed(t *testing.T) {
 	costOfDeaths(t, 2, 200, true)
 	costOfDeaths(t, 1, 600, true)
 }
+
+// Time is simulated, so it counts round trips.
+func TestTheRefusalOfADirectoryTakesNoRoundTripForEachFile(t *testing.T) {
+	const files, delay = 1600, time.Millisecond
+	shape := Usual()
+	shape.Partitions = 8
+	Run(t, shape, func(c *Cluster) {
+		survivor, victim := c.Mounts[0], c.Mounts[1]
+		c.Must(survivor.Mkdir("shot"))
+		for _, task := range c.dirsInEachPartition(victim, "task") {
+			c.Must(victim.Rename(task, "shot/"+task, 0))
+			for n := range files / shape.Partitions {
+				_, err := victim.Open(fmt.Sprint("shot/", task, "/", n), os.O_WRONLY|os.O_CREATE)
+				c.Must(err)
+			}
+		}
+		victim.Client().Abandon()
+		c.Must(c.Fence(victim.Client().Epoch()))
+		time.Sleep(10 * time.Second) // for the listing
+		for _, from := range c.Metas {
+			for _, to := range c.Metas {
+				defer c.Net.Delay(from.Name, to.Name, delay)()
+			}
+		}
+		began := time.Now()
+		if err := survivor.Rename("shot", "final", 0); paddock.Errno(err) != syscall.EIO {
+			t.Errorf("the first rename gave %v", err)
+		}
+		took := time.Since(began)
+		if t.Logf("its refusal took %v", took); took > files*delay {
+			t.Error("that is more than half a round trip for each file")
+		}
+		c.Must(survivor.Rename("shot", "final", 0))
+	})
+}

@@ -31,8 +31,9 @@ type trail struct {
 	Source, Latest Sighting
 	// Before is when it was last heard from before it came to the latest name.
 	Before time.Time
-	// File is the latest that found a regular file, and earlierFile the latest that found another.
-	File, earlierFile Sighting
+	// File is the latest that found a regular file, and earlierFiles the latest of two others.
+	File         Sighting
+	earlierFiles [2]Sighting
 	// stepped says that a directory's attributes have been asked for since.
 	stepped bool
 	// SteppedAt is when they last were. The kernel picks the name that it is to check after that.
@@ -53,11 +54,13 @@ type Sighting struct {
 	Unchecked bool
 	// Doubtful says that the thread has asked for the attributes of a file that may be incomplete. See mount/name_copies.go.
 	Doubtful bool
+	// Via is then the path by which it has, if that could be read.
+	Via proc.Name
 }
 
-// FileBeside returns the later of the last two files that is not to be left out, or nothing.
+// FileBeside returns the latest of the last three files that is not to be left out, or nothing.
 func (t trail) FileBeside(leftOut func(Sighting) bool) Sighting {
-	for _, seen := range [...]Sighting{t.File, t.earlierFile} {
+	for _, seen := range [...]Sighting{t.File, t.earlierFiles[0], t.earlierFiles[1]} {
 		if !leftOut(seen) {
 			return seen
 		}
@@ -113,14 +116,19 @@ func (t Trails) Follow(by proc.Thread, now Sighting) (source Sighting) {
 		source, seen.Before = seen.Latest, seen.Latest.When
 	}
 	if now.Kind == syscall.S_IFREG {
-		for _, before := range [...]*Sighting{&seen.File, &seen.earlierFile} {
-			now.Doubtful = now.Doubtful || before.Doubtful && before.Inode == now.Inode
+		for _, before := range [...]*Sighting{&seen.File, &seen.earlierFiles[0], &seen.earlierFiles[1]} {
+			if !now.Doubtful && before.Doubtful && before.Inode == now.Inode {
+				now.Doubtful, now.Via = true, before.Via
+			}
 		}
 		if seen.File.Inode != now.Inode {
-			seen.earlierFile = seen.File
+			if seen.earlierFiles[0].Inode != now.Inode {
+				seen.earlierFiles[1] = seen.earlierFiles[0]
+			}
+			seen.earlierFiles[0] = seen.File
 		}
 		seen.File = now
 	}
-	t.Threads.Add(by, trail{Source: source, Latest: now, Before: seen.Before, File: seen.File, earlierFile: seen.earlierFile, SteppedAt: seen.SteppedAt})
+	t.Threads.Add(by, trail{Source: source, Latest: now, Before: seen.Before, File: seen.File, earlierFiles: seen.earlierFiles, SteppedAt: seen.SteppedAt})
 	return source
 }

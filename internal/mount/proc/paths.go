@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -57,6 +59,26 @@ func (t Thread) Renamed(call Call) (source, target Name, ok bool) {
 		target, ok = t.readName(call.Args[2], call.Args[3])
 	}
 	return source, target, ok
+}
+
+// PlainRename returns the names of the caller's rename, unless that has flags.
+func (c *Caller) PlainRename() (source, target Name, ok bool) {
+	if call := c.Call(); call.Number != unix.SYS_RENAMEAT2 || uint32(call.Args[4]) == 0 {
+		return c.Thread.Renamed(call)
+	}
+	return source, target, false
+}
+
+// Named returns the name that the caller's stat or unlink was given, or its rename's source.
+func (c *Caller) Named() (_ Name, ok bool) {
+	amd64 := []int{4, 6, 87} // stat, lstat and unlink
+	switch call := c.Call(); {
+	case slices.Contains([]int{unix.SYS_NEWFSTATAT, unix.SYS_STATX, unix.SYS_UNLINKAT, unix.SYS_RENAMEAT2}, call.Number):
+		return c.Thread.readName(call.Args[0], call.Args[1])
+	case runtime.GOARCH == "amd64" && slices.Contains(amd64, call.Number):
+		return c.Thread.readName(1<<32+unix.AT_FDCWD, call.Args[0])
+	}
+	return Name{}, false
 }
 
 func (t Thread) readName(from, address uint64) (Name, bool) {

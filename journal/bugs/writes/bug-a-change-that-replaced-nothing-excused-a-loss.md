@@ -28,5 +28,5 @@ The bar is still "the same version", so a server of level 1 keeps it. Such a ser
 **Test.** `TestOnlyBytesThatReplaceTheLostOnesMakeAFileComplete`. Cases: `waiting-truncation-excuses-no-loss` and `earlier-tile-excuses-no-dead-writer`.
 
 **Cost.** A plain create, write and close read and store nothing more. A truncation, or a write at an offset, reads the standing of each other node that is writing the file.
-A rerun that overwrites a dead writer's file in place, and never sets its length, is now refused every replacement, where it was refused one. So is a log that has lost a line, and a file that was rewritten in place before its loss was reported.
+A rerun that overwrites a dead writer's file in place, and never sets its length, is now refused every replacement, where it was refused one, [unless the dead one had stayed within the file](bug-a-rerun-in-place-never-mended-a-dead-writers-file.md). So is a log that has lost a line, and a file that was rewritten in place before its loss was reported.
 Each can be copied, and the copy moved. A log that has been appended to can still take a free name, after one refusal.

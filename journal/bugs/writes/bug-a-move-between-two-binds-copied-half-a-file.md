@@ -10,6 +10,9 @@
 That step fails if the thread could have reached the two directories through different mounts, and the servers would have refused the rename (`mount/name_copies.go`).
 The question is a rename of the source onto itself, which a server of level 1 takes for one that changes nothing. It waits for a dead writer's fence, as a real one does.
 
+`mv --backup` renames the target away instead, which a second tester found. A rename that adds a suffix within a directory is now checked as an unlink is (`move-with-a-backup-between-two-binds-keeps-a-version`).
+To check every rename would fail a monitor that looks at an output and then replaces its own report.
+
 **Considered and not built.**
 
 | Option | Why not |
@@ -23,8 +26,10 @@ The question is a rename of the source onto itself, which a server of level 1 ta
 **Cost.** A plain create, write and close pay nothing. A look-up of a file that is being written reads the caller's system call. Such a file, or an incomplete one, is not lent to the kernel.
 A program that makes the same requests as such a move gets the same `EIO`: `cp` of an incomplete file onto an existing one through another bind, or a `stat` of one that is followed by an unlink through another bind. That is an error, and loses nothing.
 
+**The false error.** At first an unlink failed if the thread *could* have crossed mounts, as on any machine with a bind beside the whole filesystem. The mount now follows the paths of the `stat` and of the unlink, and spares one that is seen to stay in the same mount (`cleaner-beside-a-bind-passes-an-incomplete-file`).
+It cannot be made exact. `mv` tries its rename before it looks at either file, and that makes no request while the directories are lent. Its `stat` and its unlink are then those of a cleaner that uses two binds.
+
 **What is left.** Each of these makes the same requests as a copy that the manual allows.
 
 - A move to a free name between two binds, of a file or of a directory, is not refused. It replaces nothing.
-- The kernel also gives `EACCES` and `EPERM` unasked. Within one mount, `shutil.move` can then copy an incomplete file over one that it may write and may not replace.
-- A mover that never calls `stat` on its source by name, or that uses another thread or two other files in between, is not noticed. We know of none.
+- A mover that never calls `stat` on its source by name, or that uses another thread or another file in between, is not noticed. We know of none.

@@ -6,11 +6,11 @@
 
 **Cause.** A write that failed before any of its bytes were taken left the draft as it was. That is right for `ENOSPC` or `EDQUOT`, but not for a wait that has outlasted the patience.
 
-**Fix.** Such a write fails the draft, and is reported as a loss of its own span (`failInOutage` in `client/losses.go`). That covers its waits for the intent, a quota, room, a running program and a delegation.
+**Fix.** Such a write fails the draft, and is reported as a loss of its own span (`client/intent_refused.go`). That covers its waits for the intent, a quota, room, a running program and a delegation.
 A write whose process is killed still fails nobody else.
 
 **Test.** `TestAWriteThatAnOutageRefusesFailsItsFile`. Case: `write-that-an-outage-refused-fails-its-file`.
 
 **Cost.** The file's other writers on that node get `EIO` too, as after any loss.
 
-**What is left.** If the file had been synced, and the mount is fenced before it can report, the servers have no intent to break. The file is then exactly what was synced, as after a death that follows `fsync`, and can be renamed.
+That left two gaps: [later writes](bug-a-rewritten-header-excused-a-refused-body.md), and [a mount that is then fenced](bug-a-fence-silenced-a-write-that-followed-a-sync.md).
