@@ -72,8 +72,7 @@ func Restore(ctx context.Context, fs Filesystem, at string, options Options) (Re
 	r := &restoration{walk: walk{fs: fs}, since: options.Since, result: Result{Left: map[string]error{}},
 		oldest: math.MaxInt64, expired: map[string]int64{}, oldestUnrecorded: math.MaxInt64, doubted: map[string]int64{}, filled: map[uint64]bool{}}
 	err := r.run(ctx, func() error { return r.begin(at, options) })
-	for restored := -1; err == nil && len(r.filled) > 0 && restored != r.result.Restored; {
-		restored = r.result.Restored
+	if err == nil && len(r.filled) > 0 {
 		err = r.run(ctx, func() error { return r.fillMissed(r.target) })
 	}
 	for dir, beside := range r.expired {
@@ -102,6 +101,7 @@ func (r *restoration) run(ctx context.Context, work func() error) error {
 }
 
 // fillMissed goes through the live tree again. A walk goes by names, and so misses a directory that is renamed meanwhile.
+// It does so only once, since a tree that is in use always has new ones.
 func (r *restoration) fillMissed(at string) error {
 	names, err := r.fs.Subdirectories(at)
 	if err = unlessOutOfSight(at, err); err != nil {

@@ -7,8 +7,9 @@
 **Cause.** Both go by names. A rename takes a directory from a name that the walk has not reached to one that it has passed.
 
 **Fix.** A move that changes a directory's policy is waited for, if `set` is waiting for any directory above its old place. Only such a move reads those.
-A restore goes through the live directories again, and fills those that it has not, until that brings nothing back. Our first fix knew them by path, and a second tester broke it with `restore-fills-a-directory-that-took-a-filled-name`. It now goes by inode.
+A restore goes through the live directories once more, and fills those that it has not. Our first fix knew them by path, and a second tester broke it with `restore-fills-a-directory-that-took-a-filled-name`. It now goes by inode.
+We then repeated the walk until it brought nothing back, and the same tester showed that this never ends beside a job that makes directories and deletes files in them.
 
-**What is left.** A restore still misses a directory that is renamed past each of two walks in a row. Its files stay in the trash, and another restore brings them back. `snapshot exclude` has the same fault, which `exclude-covers-a-renamed-directory` shows.
+**What is left.** A restore still misses a directory that is renamed past both walks. Its files stay in the trash, and another restore brings them back. `snapshot exclude` has the same fault, which `exclude-covers-a-renamed-directory` shows.
 
 **Tests.** `TestAPolicyIsAwaitedForADirectoryThatMovesPastItsWalk` and `TestARestoreFindsADirectoryThatIsRenamedMeanwhile`.
