@@ -54,12 +54,13 @@ hosts: tools fuse build
 # The scripts that have shown bugs. Many provoke a race or watch the clock, so check runs only those in cases/quick.
 JOBS ?= 5
 # The releases that upgrades are tried from.
+LEVEL1 = bin/paddock-b081fdbd
 RECENT = bin/paddock-0d7faa3 bin/paddock-a6239e2 bin/paddock-c6f651d
 LAST = bin/paddock-7e310c6
 OLD = bin/paddock-abd52b1
 OLDER = bin/paddock-f7c9a75
-cases: fuse build $(RECENT) $(LAST) $(OLD) $(OLDER)
-	RECENT="$(abspath $(RECENT))" LAST=$(CURDIR)/$(LAST) OLD=$(CURDIR)/$(OLD) OLDER=$(CURDIR)/$(OLDER) JOBS=$(JOBS) cases/check bin/paddock $(CASES)
+cases: fuse build $(LEVEL1) $(RECENT) $(LAST) $(OLD) $(OLDER)
+	LEVEL1=$(CURDIR)/$(LEVEL1) RECENT="$(abspath $(RECENT))" LAST=$(CURDIR)/$(LAST) OLD=$(CURDIR)/$(OLD) OLDER=$(CURDIR)/$(OLDER) JOBS=$(JOBS) cases/check bin/paddock $(CASES)
 
 bin/paddock-%:
 	source=$$(mktemp -d) && git archive $* | tar -x -C $$source && \

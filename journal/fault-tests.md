@@ -534,7 +534,7 @@ No test or case left the checks. The second readings are by models that wrote no
 
 | Test | Change | Second reading |
 |---|---|---|
-| `lab/hostile`, and `makeAsRoot` in `cmd/paddock` | Their joins give a level, since a new filesystem has level 2. | As strict. |
+| `lab/hostile`, `makeAsRoot` in `cmd/paddock`, and `cases/programs/protocol.py` | Their joins give a level, since a new filesystem has level 2. | As strict. |
 | `TestASetThatWentBackOnPurposeIsRestored` | It gives `KeepLaterSets`, as an operator must. `TestARestoreRefusesASetThatWasNotPutBack` has the refusal. | As strict. |
 | `TestAServerThatRanThroughARestoreStopsAndIsRefilled`, now `…IsRefilledOnceThatIsDeclared`, and `TestAServerThatWasIdleIgnoresOneThatRanThroughARestore` | With no restore declared, they required that the running server gives its later history up. That was [the bug](bugs/store/bug-a-rollback-was-believed-after-one-answer.md). They now require that the others stand by, declare the restore, and go on to the same checks. | It fits the new rule. A sleep was replaced at the reader's request. No test now covers the exit of a running server that has not heard the lost mark. |
 | `TestAnotherUsersLimitOnFilesIsSeen`, `TestStorersAreThoseWithAWritableSharedMap` | They take a second result from the function that they call. | |

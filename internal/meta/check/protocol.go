@@ -206,6 +206,8 @@ type sliceReply struct {
 	DoubtsSizes bool
 	// Unreadable pieces are corrupt on some server, and sound on none that answered. They cannot be mended or called lost while any is away.
 	Unreadable []Finding
+	// OfSettings says that settingsPart was examined. A server of level 1 takes that for another part, and finds nothing.
+	OfSettings bool
 }
 
 // A share is one slice's part in the sum that a directory's usage must satisfy.

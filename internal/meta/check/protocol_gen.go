@@ -1636,8 +1636,8 @@ func (z *slice) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *sliceReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Findings)))
 	for za0001 := range z.Findings {
@@ -1686,6 +1686,7 @@ func (z *sliceReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.OfSettings)
 	return
 }
 
@@ -1912,6 +1913,14 @@ func (z *sliceReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OfSettings, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OfSettings")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1946,5 +1955,6 @@ func (z *sliceReply) Msgsize() (s int) {
 	for za0006 := range z.Unreadable {
 		s += z.Unreadable[za0006].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }

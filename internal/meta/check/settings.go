@@ -3,7 +3,9 @@ package check
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -20,11 +22,21 @@ func (c *checker) checkSettings(ctx context.Context, r *round) error {
 	if !c.isSalvaged() {
 		return nil
 	}
-	return c.examine(ctx, "settings", slice{}, []part{settingsPart}, func(reply *sliceReply) { c.gather(r, reply) })
+	var skipped atomic.Bool
+	err := c.examine(ctx, "settings", slice{}, []part{settingsPart}, func(reply *sliceReply) {
+		if c.gather(r, reply); !reply.OfSettings {
+			skipped.Store(true)
+		}
+	})
+	if err == nil && skipped.Load() {
+		return fmt.Errorf("%w: a metadata server has an older program, which cannot check what the salvage forgot; replace it, and run this again", paddock.ErrVersion)
+	}
+	return err
 }
 
 // settings puts to the rules every directory, and every file that has a name in another partition.
 func (x *examination) settings(ctx context.Context) error {
+	x.reply.OfSettings = true
 	snapshot, err := x.store.Snapshot(ctx, x.Partition)
 	if err != nil {
 		return err

@@ -97,7 +97,7 @@ func (r *report) ailment() ailment {
 	switch {
 	case r.Hung:
 		return hung
-	case r.Unwell && r.Ailment == uint8(sound):
+	case r.Unwell && r.Level < 2:
 		return stalled
 	}
 	return ailment(r.Ailment)
@@ -128,10 +128,17 @@ func (n *node) judgePeers() {
 	if n.hears >= most {
 		n.heardAllAt = n.now
 	}
-	isUnheard := func(id uint16) bool { return !n.isUp(roster.ServerID(id)) }
-	if !slices.ContainsFunc(peers, func(p *peer) bool { return p != nil && p.up && slices.ContainsFunc(p.report.HeardLeaders, isUnheard) }) {
+	if !slices.ContainsFunc(peers, func(p *peer) bool { return p != nil && p.up && p.report.hearsLeaderBeyond(n.hears, n.isUp) }) {
 		n.heardLeadersAt = n.now
 	}
+}
+
+// hearsLeaderBeyond reports whether the server hears a leader that another does not. One of level 1 names none, so any that it hears may lead.
+func (r *report) hearsLeaderBeyond(hears int, isHeard func(roster.ServerID) bool) bool {
+	if r.Level < 2 {
+		return r.Hears > hears
+	}
+	return slices.ContainsFunc(r.HeardLeaders, func(id uint16) bool { return !isHeard(roster.ServerID(id)) })
 }
 
 // heardLeaders returns the peers that are up, and lead something.

@@ -30,9 +30,26 @@ func TestALeaderGivesWayOnlyToOneThatIsBetterOff(t *testing.T) {
 }
 
 func TestAReportOfLevelOneIsNeverTakenForBetterThanItIs(t *testing.T) {
-	for want, r := range map[ailment]report{sound: {}, stalled: {Unwell: true}, hung: {Unwell: true, Hung: true}, slow: {Unwell: true, Ailment: uint8(slow)}} {
+	for want, r := range map[ailment]report{sound: {}, stalled: {Unwell: true}, hung: {Unwell: true, Hung: true}, slow: {Unwell: true, Ailment: uint8(slow), Level: 2}} {
 		if got := r.ailment(); got != want || got.takesEntries() != (want <= slow) {
 			t.Errorf("%+v is taken for ailment %d, not %d", r, got, want)
+		}
+	}
+}
+
+func TestACutFromALeaderIsKnownFromAReportOfEitherLevel(t *testing.T) {
+	hearsOnlyFirst := func(id roster.ServerID) bool { return id == 1 }
+	for _, c := range []struct {
+		report report
+		isCut  bool
+	}{
+		{report{Hears: 2}, true},
+		{report{Hears: 1}, false},
+		{report{Hears: 2, HeardLeaders: []uint16{1}, Level: 2}, false},
+		{report{Hears: 2, HeardLeaders: []uint16{1, 2}, Level: 2}, true},
+	} {
+		if got := c.report.hearsLeaderBeyond(1, hearsOnlyFirst); got != c.isCut {
+			t.Errorf("%+v shows a cut: %v", c.report, got)
 		}
 	}
 }

@@ -106,6 +106,8 @@ type report struct {
 	// Nothing is safe because of them, so they do not wait for level 2.
 	Ailment      uint8
 	HeardLeaders []uint16
+	// Level is the program's, or zero for level 1.
+	Level int
 }
 
 // A claim says that a replica leads its partition.

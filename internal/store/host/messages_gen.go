@@ -1897,8 +1897,8 @@ func (z *question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, z.RosterVersion)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
 	for za0001 := range z.Held {
@@ -1937,6 +1937,7 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0005 := range z.HeardLeaders {
 		o = msgp.AppendUint16(o, z.HeardLeaders[za0005])
 	}
+	o = msgp.AppendInt(o, z.Level)
 	return
 }
 
@@ -2154,6 +2155,14 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Level, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Level")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2168,7 +2177,7 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *report) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Held) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Held) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Claims {
 		s += z.Claims[za0002].Msgsize()
 	}
@@ -2176,7 +2185,7 @@ func (z *report) Msgsize() (s int) {
 	for za0003 := range z.Ends {
 		s += z.Ends[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Int64Size)) + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.HeardLeaders) * (msgp.Uint16Size))
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Int64Size)) + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.HeardLeaders) * (msgp.Uint16Size)) + msgp.IntSize
 	return
 }
 

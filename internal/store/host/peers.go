@@ -237,7 +237,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 }
 
 func (n *node) report() *report {
-	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, HeardLeaders: n.heardLeaders()}
+	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, HeardLeaders: n.heardLeaders(), Level: paddock.Level}
 	own := n.ailment()
 	r.Ailment, r.Unwell, r.Hung = uint8(own), own != sound, own == hung
 	r.WantsAttestations, r.WantedPatience = n.now < n.askUntil, n.wantedPatience.Load()

@@ -14,7 +14,8 @@
 
 **What we got wrong.** At first a server counted as deaf from its first report. One that had just been added then made a drain fail, in `TestALearnerThatLeavesAndRejoinsDuringItsSnapshotCatchesUp`.
 
-**Levels.** The two new fields of a report are sent before level 2 is in force. They only choose a leader, and an older server skips them. An older server that says it is unwell is taken for stalled. It names no leaders that it hears, so a cut that only older servers could point out moves no lead.
+**Levels.** The new fields of a report are sent before level 2 is in force. They only choose a leader, and an older server skips them. An older server that says it is unwell is taken for stalled. It names no leaders that it hears, so any server that it hears is taken for one.
+We had left that out, and a second tester showed the stall with `cut-between-two-upgraded-leaders-stops-nothing`.
 
 **Cost.** About one ping a second for each pair of servers.
 
