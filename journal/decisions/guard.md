@@ -97,6 +97,7 @@ What we got wrong on the way:
 - The first notices for dirty files could all fall asleep on loads, before the guard had read the queue. Half of those threads are now kept for the last call.
 - The time for which the guard had got nowhere ran on while it had nothing to do. The first job after that killed the mount: 4 runs of 13 of `busy-maps-outlast-long-pauses` on overloaded cores showed that kill or a dead mount, and none of 8 longer ones after the fix.
 - The guard looked at the mount's write-backs only once. A mount whose reader ran, but not its beat, took the later ones from under it.
+- A write through the page cache can lock its last page. On Linux 6.1, 64 of those used up the threads and had the mount killed, which a tester, a model, found. Such a page may also be unlocked, so it gets one notice of its own, from threads that are counted apart.
 - We guessed 0.1 µs for a page on each core, and that a large file's parts would be dropped side by side.
 
 These were timed by `mincore`, once each, on three cores of a busy virtual machine:
@@ -113,7 +114,7 @@ These were timed by `mincore`, once each, on three cores of a busy virtual machi
 A bound at the servers' margin would have allowed only 8 GiB of one file. So the guard begins early by what it needs beyond that, and the bound is six tenths of a lease. The costs are constants, so **this is still a margin, and no proof.**
 
 **Still open.** The last row: the early start covers about 3,000 dirty files. To shed the rest would take as long, and make a program with 8,000 small maps fault without end. The looks must get cheaper, or serve more write-backs at once.
-A mount that runs, and waits for the servers in a truncation, keeps that file's dirty pages and those beyond them.
+A mount that runs, and waits for the servers in a truncation, cannot drop that file's dirty pages. Maps wait for the first 50 or so, and the pages beyond those stay. A splice can read the dirty ones.
 A mount that is stopped between taking a load off the list and answering it is killed if that file may be dirty. That is a few instructions.
 
 ## Cost

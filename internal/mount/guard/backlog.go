@@ -90,7 +90,7 @@ func (b backlogFile) headAt(offset int64) (h head) {
 	return h
 }
 
-// requests is the guard's view of the loads and write-backs that have been read, by either process.
+// requests is the guard's view of the requests that hold pages and have been read, by either process.
 type requests struct {
 	table *shared
 
@@ -118,7 +118,7 @@ func (r *requests) underWay() (heads []head) {
 		}
 		if h.Opcode == OpAnswered {
 			delete(r.inBacklog, h.Unique)
-		} else if h.isLoad() || h.isWriteBack() {
+		} else if h.holdsPages() {
 			r.inBacklog[h.Unique] = placedHead{h, r.seen}
 		}
 		r.seen += int64(max(h.Length, 1))

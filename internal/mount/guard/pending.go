@@ -9,7 +9,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
-// A notice sleeps at a page that is being loaded or written back. So the mount shows the guard which such requests it has in hand.
+// A notice sleeps at a page that is being loaded, written or written back. So the mount shows the guard which such requests it has in hand.
 
 const (
 	opSetAttr = 4
@@ -37,6 +37,13 @@ func (h *head) isLoad() bool { return h.Opcode == opRead && h.ReadFlags&fuse.REA
 
 func (h *head) isWriteBack() bool { return h.Opcode == opWrite && h.ReadFlags&fuse.WRITE_CACHE != 0 }
 
+// isPagedWrite reports whether the request is a write through the page cache. Its last page is either up to date, or locked until it is answered.
+func (h *head) isPagedWrite() bool {
+	return h.Opcode == opWrite && h.ReadFlags&(fuse.WRITE_CACHE|fuse.WRITE_LOCKOWNER) == 0 && h.Size > 0
+}
+
+func (h *head) holdsPages() bool { return h.isLoad() || h.isWriteBack() || h.isPagedWrite() }
+
 func (h *head) pages() span {
 	pageBytes := uint64(os.Getpagesize())
 	return span{h.Offset / pageBytes, (h.Offset + uint64(h.Size) + pageBytes - 1) / pageBytes}
@@ -62,9 +69,9 @@ type pending struct {
 	heads  [maxPending]head
 }
 
-// each visits the mount's loads and write-backs.
+// each visits the mount's requests that hold pages.
 func (p *pending) each(visit func(*head)) {
-	if h, whole := p.latest.load(); whole && (h.isLoad() || h.isWriteBack()) {
+	if h, whole := p.latest.load(); whole && h.holdsPages() {
 		visit(&h)
 	}
 	for i := range p.used.Load() {
@@ -94,10 +101,10 @@ type Shown struct {
 	head *head
 }
 
-// Show lists a request if it is a load or a write-back.
+// Show lists a request if it holds pages.
 func (p *Pending) Show(frame []byte) Shown {
 	h := headOf(frame)
-	if !h.isLoad() && !h.isWriteBack() {
+	if !h.holdsPages() {
 		return Shown{}
 	}
 	place, unique := p.take(), h.Unique

@@ -132,14 +132,16 @@ func (kernel) isRunning(thread int) bool {
 	return bytes.Contains(status, []byte("\nState:\tR"))
 }
 
-func (k kernel) loads() map[uint64][]span {
-	loads := map[uint64][]span{}
+func (k kernel) locks() (loads, writes map[uint64][]span) {
+	loads, writes = map[uint64][]span{}, map[uint64][]span{}
 	for _, h := range k.queue.requests.underWay() {
-		if h.isLoad() {
-			loads[h.NodeId] = append(loads[h.NodeId], h.pages())
+		if pages := h.pages(); h.isLoad() {
+			loads[h.NodeId] = append(loads[h.NodeId], pages)
+		} else if h.isPagedWrite() {
+			writes[h.NodeId] = append(writes[h.NodeId], span{pages.to - 1, pages.to})
 		}
 	}
-	return loads
+	return loads, writes
 }
 
 func (kernel) invalidate(node uint64, pages span) {

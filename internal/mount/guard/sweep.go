@@ -2,6 +2,7 @@ package guard
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"os"
 	"runtime"
@@ -20,6 +21,8 @@ const (
 	// BusyThreads is how many a crew has for its notices. It gets one more for each that is slow, up to maxThreads.
 	BusyThreads = 4
 	maxThreads  = 128
+	// The last page of a write needs a notice of its own, which may sleep. That is one thread for each writer that waits.
+	busyWriteThreads, maxWriteThreads = 64, 4096
 	// Once fewSlow notices are slow, the guard looks for their loads in the kernel's queue.
 	fewSlow = 32
 	// LastResort is how long the guard may get nowhere after the mount's last call before it kills the mount. That frees every page.
@@ -67,8 +70,8 @@ type connection interface {
 	invalidate(node uint64, pages span)
 	// isRunning reports whether a thread of this process is seen to run, or to wait for a processor.
 	isRunning(thread int) bool
-	// loads returns those that are known to be under way, by node.
-	loads() map[uint64][]span
+	// locks returns, by node, the pages of the loads that are known to be under way, and the last page of each write through the page cache.
+	locks() (loads, writes map[uint64][]span)
 	// standIn says what the guard is to do with the kernel's queue from now on. It never waits.
 	standIn(duty)
 	// answers counts the requests that the guard has answered.
@@ -113,8 +116,8 @@ type notice struct {
 
 // A crew sends notices. Files that may be dirty have their own, since even a mount that runs is slow to take write-backs.
 type crew struct {
-	threads int
-	waiting []job
+	threads, busy, most int
+	waiting             []job
 	// parked jobs are for pages that are being loaded.
 	parked   []job
 	underWay map[*notice]bool
@@ -130,7 +133,11 @@ type sweeper struct {
 	now          int64 // as of the latest step
 	sweeps       int64
 	clean, dirty crew
-	loads        map[uint64][]span
+	// lapsed has the parts of files that may be dirty, and whose notices still sleep after their delegations are lost.
+	lapsed crew
+	// written is for the last pages of writes.
+	written       crew
+	loads, writes map[uint64][]span
 	// ended says that the mount has, so that no notice sleeps for long.
 	ended bool
 	// These count only the time for which the guard itself has run, since it may have been suspended or frozen with the mount.
@@ -138,12 +145,16 @@ type sweeper struct {
 	silence, stalled time.Duration
 	beat             int64
 	answers          uint64
+	// quiet is for how long the guard has looked for write-backs, and found none.
+	quiet time.Duration
 }
 
 func newSweeper(table *shared, conn connection) *sweeper {
 	return &sweeper{table: table, conn: conn,
-		clean: crew{underWay: map[*notice]bool{}},
-		dirty: crew{underWay: map[*notice]bool{}}}
+		clean:   crew{busy: BusyThreads, most: maxThreads, underWay: map[*notice]bool{}},
+		dirty:   crew{busy: BusyThreads, most: maxThreads, underWay: map[*notice]bool{}},
+		lapsed:  crew{busy: BusyThreads, most: maxThreads, underWay: map[*notice]bool{}},
+		written: crew{busy: busyWriteThreads, most: maxWriteThreads, underWay: map[*notice]bool{}}}
 }
 
 // resume makes due again what an earlier guard has left half done.
@@ -215,44 +226,63 @@ func (s *sweeper) step(now int64) pace {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	passed := min(time.Duration(now-s.now), 2*lookPause)
-	if s.now = now; s.clean.isIdle() && s.dirty.isIdle() {
+	if s.now = now; s.clean.isIdle() && s.dirty.isIdle() && s.lapsed.isIdle() && s.written.isIdle() {
 		s.conn.standIn(duty{})
-		s.silence, s.stalled, s.loads = 0, 0, nil
+		s.silence, s.stalled, s.quiet, s.loads, s.writes = 0, 0, 0, nil, nil
 		return finished
 	}
-	if s.loads = nil; !s.ended {
-		s.loads = s.conn.loads()
+	if s.loads, s.writes = nil, nil; !s.ended {
+		s.loads, s.writes = s.conn.locks()
 	}
-	for _, loads := range s.loads {
-		slices.SortFunc(loads, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	for _, byNode := range []map[uint64][]span{s.loads, s.writes} {
+		for _, spans := range byNode {
+			slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+		}
 	}
 	if s.silence += passed; s.beat != s.table.beat.Load() {
 		s.silence, s.beat = 0, s.table.beat.Load()
 	}
-	// Until the last call, a notice that sleeps on a file which may be dirty is left to the mount. To cut its range would take a thread for each page.
+	// Until the last call, a notice that sleeps on a file which may be dirty is left to the mount while its delegation lasts. To cut its range takes a thread for each page.
 	late := !s.ended && s.silence > grace && s.table.isPastLastCall(now)
 	s.review(&s.clean, true)
 	s.review(&s.dirty, late || s.ended)
+	s.review(&s.lapsed, late || s.ended)
+	s.review(&s.written, true)
 	d := duty{reads: !s.ended && len(s.clean.waiting) > 0 && s.clean.slow >= fewSlow}
+	exposed := len(s.clean.waiting)+len(s.dirty.waiting)+len(s.lapsed.waiting)+len(s.written.waiting) > 0
 	if late {
 		d.dirty = s.dirty.unfinished()
+		maps.Copy(d.dirty, s.lapsed.unfinished())
+		exposed = exposed || len(d.dirty) > 0 && s.table.splicesLocked.Load()
+		maps.Copy(d.dirty, s.written.unfinished())
 	}
 	d.answers = len(d.dirty) > 0
 	d.reads = d.reads || d.answers
 	s.conn.standIn(d)
-	exposed := len(s.clean.waiting)+len(s.dirty.waiting) > 0 || d.answers && s.table.splicesLocked.Load()
-	if s.stalled += passed; !late || !exposed || s.answers != s.conn.answers() {
-		s.stalled, s.answers = 0, s.conn.answers()
+	answered := s.answers != s.conn.answers()
+	s.answers = s.conn.answers()
+	if s.quiet += passed; !d.answers || answered {
+		s.quiet = 0
+	}
+	if s.quiet > LastResort { // so none of those that sleep is on a dirty page
+		for n := range s.written.underWay {
+			n.passed = n.passed || n.slow
+		}
+	}
+	if s.stalled += passed; !late || !exposed || answered {
+		s.stalled = 0
 	}
 	if s.stalled > LastResort {
 		s.ended = true
 		s.conn.kill()
 	}
-	if d.reads || s.ended || s.clean.threads+s.dirty.threads > s.clean.slow+s.dirty.slow {
+	if d.reads || s.ended || s.clean.isBusy() || s.dirty.isBusy() || s.lapsed.isBusy() || s.written.isBusy() {
 		return urgent
 	}
 	return patient
 }
+
+func (c *crew) isBusy() bool { return c.threads > c.slow }
 
 func (c *crew) isIdle() bool { return c.threads+len(c.waiting)+len(c.parked) == 0 }
 
@@ -271,10 +301,10 @@ func (c *crew) unfinished() map[uint64]bool {
 }
 
 // review makes jobs of what lies beyond the slow notices, and of pages whose loads have ended, and finds them threads.
-// Those that it may not cut can all fall asleep, so they get only half of the threads.
-func (s *sweeper) review(c *crew, mayCut bool) {
-	most := maxThreads
-	if !mayCut {
+// Notices whose write-backs nobody answers yet can all fall asleep, so they get only half of the threads.
+func (s *sweeper) review(c *crew, unhindered bool) {
+	most := c.most
+	if !unhindered {
 		most /= 2
 	}
 	parked := c.parked
@@ -292,27 +322,43 @@ func (s *sweeper) review(c *crew, mayCut bool) {
 		if !n.slow || n.passed {
 			continue
 		}
-		if _, locked := n.split(s.loads[n.node]); len(locked) > 0 {
+		switch {
+		case s.meetsLock(c, n.job):
 			n.passed = true
 			s.part(c, n.job)
-		} else if mayCut && !s.ended && n.to-n.from > 1 {
+		case s.ended || n.to-n.from == 1:
+		case unhindered || c == &s.lapsed:
 			n.passed = true
 			c.waiting = append(c.waiting, n.parts(n.cut())...)
+		case s.now > max(n.row.lost.Load(), n.seen+int64(LastResort)): // as when a truncation that waits for the servers holds back its write-back
+			n.passed = true
+			s.lapsed.waiting = append(s.lapsed.waiting, n.parts(n.cut())...)
 		}
 	}
 	if c.threads >= most {
 		c.waiting = slices.DeleteFunc(c.waiting, func(j job) bool { return !j.isWanted() })
 	}
-	for range min(len(c.waiting), min(c.slow+BusyThreads, most)-c.threads) {
+	for range min(len(c.waiting), min(c.slow+c.busy, most)-c.threads) {
 		c.threads++
 		go s.work(c)
 	}
 }
 
-// part divides a job among those that wait and those that are parked.
+func (s *sweeper) meetsLock(c *crew, j job) bool {
+	_, locked := j.split(s.loads[j.node])
+	_, written := j.split(s.writes[j.node])
+	return len(locked) > 0 || len(written) > 0 && c != &s.written
+}
+
+// part divides a job among those that wait, those that are parked, and those for the last pages of writes.
 func (s *sweeper) part(c *crew, j job) {
-	free, locked := j.split(s.loads[j.node])
-	c.waiting, c.parked = append(c.waiting, j.parts(free)...), append(c.parked, j.parts(locked)...)
+	rest, locked := j.split(s.loads[j.node])
+	c.parked = append(c.parked, j.parts(locked)...)
+	for _, pages := range rest {
+		free, written := pages.split(s.writes[j.node])
+		c.waiting = append(c.waiting, j.parts(free)...)
+		s.written.waiting = append(s.written.waiting, j.parts(written)...)
+	}
 }
 
 func (s *sweeper) work(c *crew) {
@@ -321,12 +367,12 @@ func (s *sweeper) work(c *crew) {
 	thread := syscall.Gettid()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(c.waiting) > 0 && c.threads <= c.slow+BusyThreads {
+	for len(c.waiting) > 0 && c.threads <= c.slow+c.busy {
 		n := &notice{job: c.waiting[0], thread: thread}
 		if c.waiting = c.waiting[1:]; !n.isWanted() {
 			continue
 		}
-		if _, locked := n.split(s.loads[n.node]); len(locked) > 0 {
+		if s.meetsLock(c, n.job) {
 			s.part(c, n.job)
 			continue
 		}

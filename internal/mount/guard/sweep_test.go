@@ -22,6 +22,8 @@ const (
 	// inHand and queued pages are being loaded. The guard learns of the second kind only by reading the queue.
 	inHand
 	queued
+	// filling is locked by a write through the page cache that is in the queue.
+	filling
 	dirty
 	// stuck is dirty, and its write-back is held back.
 	stuck
@@ -36,6 +38,7 @@ type world struct {
 	mu       sync.Mutex
 	changed  *sync.Cond
 	pages    map[uint64]map[uint64]page // by node and index
+	written  map[uint64]uint64          // the end of a write in the queue whose last page was up to date, by node
 	runs     bool                       // the mount
 	duty     duty
 	hasRead  bool
@@ -137,18 +140,20 @@ func (w *world) invalidate(node uint64, pages span) {
 
 func (w *world) isRunning(int) bool { return false }
 
-func (w *world) loads() map[uint64][]span {
-	loads := map[uint64][]span{}
+func (w *world) locks() (loads, writes map[uint64][]span) {
+	loads, writes = map[uint64][]span{}, map[uint64][]span{}
 	w.with(func() {
 		for node, pages := range w.pages {
 			for index, p := range pages {
 				if p == inHand || p == queued && w.hasRead {
 					loads[node] = append(loads[node], span{index, index + 1})
+				} else if w.hasRead && (p == filling || w.written[node] == index+1) {
+					writes[node] = append(writes[node], span{index, index + 1})
 				}
 			}
 		}
 	})
-	return loads
+	return loads, writes
 }
 
 func (w *world) standIn(d duty) { w.with(func() { w.duty, w.hasRead = d, w.hasRead || d.reads }) }
@@ -313,6 +318,52 @@ func TestAGuardThatWakesWithItsMountLeavesThatItsWriteBacks(t *testing.T) {
 			t.Errorf("the queue has been read: %v; killed: %v", w.hasRead, w.killed)
 		}
 	})
+}
+
+func TestWritesThroughThePagesKillNoMountAndKeepNoPage(t *testing.T) {
+	inWorld(t, "", func(t *testing.T, w *world) {
+		const writers = 3 * maxThreads
+		w.written = map[uint64]uint64{}
+		for node := range uint64(writers) {
+			w.put(node, 219, 1, []page{filling, clean, dirty}[node%3])
+			w.put(node, 220, 1, clean)
+			w.written[node] = 220
+			w.KeepPages(node, Pages{Due: at(3), Storable: true})
+		}
+		if w.runUntil(10); w.killed || w.duty.reads || w.left(clean)+w.left(dirty) > 0 {
+			t.Errorf("%d clean pages and %d dirty ones are left; the queue is still read: %v; killed: %v", w.left(clean), w.left(dirty), w.duty.reads, w.killed)
+		}
+	})
+}
+
+func TestAMountThatRunsKeepsNoPageBeyondAWriteBackThatIsHeldBack(t *testing.T) {
+	inWorld(t, "", func(t *testing.T, w *world) {
+		w.put(file, 0, 10, stuck)
+		w.put(file, 10, 1000, clean)
+		w.KeepPages(file, Pages{Due: at(3), Lost: at(7), Storable: true})
+		if w.runUntil(8, w.beat); w.left(clean) > 0 || w.killed {
+			t.Errorf("%d clean pages are left; killed: %v", w.left(clean), w.killed)
+		}
+	})
+}
+
+func TestLocksOfNoKnownCauseKillAMountOnlyIfNoThreadIsLeftAndItStillDoesNotRun(t *testing.T) {
+	for name, c := range map[string]struct {
+		locked        uint64
+		wakes, killed bool
+	}{"few": {locked: maxThreads / 2}, "many": {locked: 2 * maxThreads, killed: true}, "many, but it wakes": {locked: 2 * maxThreads, wakes: true}} {
+		inWorld(t, name, func(t *testing.T, w *world) {
+			w.put(file, 250, c.locked, stuck)
+			w.put(file, 1<<30, 1, clean)
+			w.KeepPages(file, Pages{Due: at(3)})
+			if w.runUntil(7); c.wakes {
+				w.KeepPages(file, Pages{Due: at(90)})
+			}
+			if w.runUntil(20); w.killed != c.killed || w.left(clean) > 0 && !c.wakes {
+				t.Errorf("%d clean pages are left; killed: %v", w.left(clean), w.killed)
+			}
+		})
+	}
 }
 
 func TestALoadThatEndsLongAfterTheLastCallKillsNoMount(t *testing.T) {

@@ -8,7 +8,7 @@
 
 **Fix.** The guard answers the write-backs, and keeps their bytes and all other requests for the mount. See [the decision](../../decisions/guard.md#one-pass-and-no-kill).
 
-**Tests.** `mount`: `TestAMountThatIsPausedBeyondItsLeaseLosesItsPagesAndKeepsItsStores`. `fusedev`: `TestTheGuardAnswersWriteBacksAndALoadWaitsForTheirBytes`. Cases: `paused-mount-with-a-dirty-map-lives` and `busy-maps-outlast-long-pauses`.
+**Tests.** `mount`: `TestAMountThatIsPausedBeyondItsLeaseLosesItsPagesAndKeepsItsStores`. `fusedev`: `TestTheGuardAnswersWriteBacksAndALoadWaitsForTheirBytes`. Cases: `paused-mount-with-a-dirty-map-lives`, `paused-mount-with-a-synced-writer-lives`, `paused-mount-with-many-writers-lives` and `busy-maps-outlast-long-pauses`.
 
 **Cost.** The file's next sync gives `EIO` even if every store is published. A call that the guard has read cannot be ended by a signal until the mount runs.
 
