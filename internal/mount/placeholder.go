@@ -49,8 +49,15 @@ func HoldPlace(point, source string) (*Placeholder, error) {
 	return p, nil
 }
 
-// Remove unmounts it, unless another mount has come.
-func (p *Placeholder) Remove() error { return detachIfAt(p.point, p.number) }
+// Remove unmounts it, unless another mount has come. Once the kernel has let go of it, its number may be that mount's.
+func (p *Placeholder) Remove() error {
+	select {
+	case <-p.Unmounted:
+		return nil
+	default:
+		return detachIfAt(p.point, p.number)
+	}
+}
 
 type placeholderFS struct {
 	fuse.RawFileSystem
