@@ -259,6 +259,18 @@ func TestAJoinGoesAheadOnlyOverTheExtentsThatWereRead(t *testing.T) {
 	}
 }
 
+func TestAJoinKeepsTheMtime(t *testing.T) {
+	f := newFile(t)
+	f.must(f.publish(f.store(0, 10), f.store(20, 10)))
+	extents, read := f.extents()
+	f.must(f.publish(f.store(30, 5)))
+	_, before := f.extents()
+	request := api.PublishRequest{Inode: f.id, Writes: []api.Write{f.store(0, 30)}, IfVersion: read.Version, OrIfExtents: extents}
+	if after := do(f.tree, (*Call).Publish, request); after.Mtime != before.Mtime {
+		t.Errorf("the mtime went from %d to %d", before.Mtime, after.Mtime)
+	}
+}
+
 func TestAWriteThatExpectsAHoleGoesAheadOnlyOverOne(t *testing.T) {
 	f := newFile(t)
 	f.must(f.publish(f.store(40, 10)))

@@ -32,8 +32,12 @@ func (c *Call) Publish(r *api.PublishRequest) (*api.Attr, error) {
 	if !c.meetsCondition(file, r) {
 		return nil, api.ErrChanged
 	}
+	mtime := file.Mtime
 	if err := c.markWritten(file); err != nil {
 		return nil, err
+	}
+	if len(r.OrIfExtents) > 0 { // a copy of the file's own bytes
+		file.Mtime = mtime
 	}
 	budget := extentsPerPublication
 	for i := range r.Writes {
