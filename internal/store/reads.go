@@ -25,6 +25,9 @@ const (
 // sure to spoil a read of the span. It does not wait for what comes meanwhile:
 // validation catches that, and a ticket's claim keeps it away.
 func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error {
+	if err := l.term.CheckUndisputed(); err != nil {
+		return err
+	}
 	if place != (ticket{}) {
 		l.steps.do(ctx, func() { l.claim(place, span, claimed) })
 	}

@@ -19,6 +19,7 @@ import (
 //  1. The leader writes a marker to the log. It deletes a key that never exists, and so changes nothing.
 //  2. Each replica hashes its state as of that entry, and asks the other voters for their hashes.
 //  3. A replica that finds a majority agreed on another hash gives up its place, and is copied afresh.
+//  4. If hashes differ and none has a majority, the leader answers no read until one has.
 
 const (
 	// The first comparison of a term comes after firstComparison, unless somebody is waiting for it.
@@ -34,6 +35,8 @@ const (
 
 var errUncompared = fmt.Errorf("%w: too few replicas answered a comparison", paddock.ErrUnavailable)
 
+var errDisputed = fmt.Errorf("%w: the replicas of a partition differ, and no majority says which is right; start every metadata server", paddock.ErrUnavailable)
+
 func markerKey(p paddock.Partition) []byte { return append(raftlog.Numbered(p), 0, '=') }
 
 // A comparison is a term's knowledge of whether its state is the majority's.
@@ -41,6 +44,8 @@ type comparison struct {
 	wanted wait.Bell
 	// awaited is set once somebody has waited for the next verdict.
 	awaited atomic.Bool
+	// disputed says that the last verdict found states to differ, and no majority.
+	disputed atomic.Bool
 	// verdicts takes the outcome of the one marker that is under way.
 	verdicts chan verdict
 
@@ -80,11 +85,21 @@ func (t *Term) Agreed(ctx context.Context) error {
 	return c.last
 }
 
+// CheckUndisputed comes before a read, since the leader's state may be the damaged one. If it fails, the states are compared again.
+func (t *Term) CheckUndisputed() error {
+	if !t.comparison.disputed.Load() {
+		return nil
+	}
+	t.comparison.wanted.Ring()
+	return errDisputed
+}
+
 func (c *comparison) note(err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !errors.Is(err, errUncompared) {
 		c.agreed = err == nil
+		c.disputed.Store(errors.Is(err, paddock.ErrCorrupt))
 	}
 	c.awaited.Store(false)
 	close(c.next)
