@@ -25,7 +25,7 @@ func (fs *filesystem) checkSquashedAccess(r *request, attr *api.Attr) error {
 		fs.client.May(r.caller, attr, access.Read|access.Write|access.Execute) == nil {
 		return nil
 	}
-	call := r.asker().Call()
+	call := r.asker().CallThatChecks()
 	want := call.AsksAccess()
 	steps := attr.IsDir() && (call.ChangesDirectory() || !keepsFailedNames() && r.asker().Stack().Steps())
 	if steps {
