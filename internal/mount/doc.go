@@ -79,6 +79,7 @@
 //	page_stores.go      what has been stored to maps is fetched before a rename, a syncfs or a stop
 //	page_targets.go     a read into a memory map is not lost when that map's pages are dropped
 //	page_evictions.go   where the mount does not serve such a read, its pages are reclaimed and not dropped
+//	page_senders.go     the same where another process writes into the map
 //	page_storers.go     which processes may store to a map
 //	generations.go      a file whose lock was lost gets a new inode, so that the old holder shares no pages
 //	syncfs_errors.go    every syncfs(2) that is under way hears of a failure

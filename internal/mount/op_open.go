@@ -30,10 +30,13 @@ type openFile struct {
 	syncs  bool // it has O_DSYNC
 
 	openedAt   time.Time
+	openedIn   client.ReadState
 	opener     proc.Thread
 	noted      bool         // by noteOpeners
 	passedOn   atomic.Bool  // another process has loaded pages through it
 	searches   atomic.Int32 // see page_storers.go
+	senders    sync.Map     // see page_senders.go
+	sentTo     atomic.Bool
 	lockCalls  lockCalls
 	retired    atomic.Bool   // see generations.go
 	caughtUp   atomic.Uint64 // the file's version as of its open, or of catchUpWith
@@ -166,7 +169,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 			return err
 		}
 	}
-	f.openedAt, f.opener = time.Now(), r.thread()
+	f.openedAt, f.openedIn, f.opener = time.Now(), f.ReadState(0), r.thread()
 	out.Fh = fs.files.add(f)
 	return nil
 }

@@ -117,6 +117,9 @@ func (k *evicter) anyOf(processes []proc.Thread, inode paddock.Inode, test func(
 		if seen[process], pending = true, append(pending, sources.Children...); sources.Any() {
 			reader.able.Store(true)
 		}
+		if sources.Sending {
+			k.noteSender(inode, process)
+		}
 		if test(reader, sources) {
 			return true
 		}
@@ -157,7 +160,11 @@ func (k *evicter) ReadsAlone(inode paddock.Inode) bool {
 }
 
 func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
-	k.anyDirectReader(inode, func(reader *directReader, _ proc.Sources) bool {
+	_, isSentTo := k.senders(inode)
+	k.anyOf(k.storers(inode), inode, func(reader *directReader, _ proc.Sources) bool {
+		if !isSentTo && !reader.able.Load() {
+			return false
+		}
 		if maps, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)}); has == proc.Yes { // in doubt, MayBeReadInto has the sync fail
 			e.Needed = true
 			maps.PageOut()

@@ -21,6 +21,9 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 		return 0, syscall.EAGAIN
 	}
 	defer fs.follow(f.record)
+	if f.stores && r.thread().IsSending() {
+		fs.noteSender(r.inode, r.thread())
+	}
 	mayBeForMap := func() bool { return !f.record.IsReadBy(uint32(r.thread())) || r.thread().IsFaulting() }
 	read := func() (int, error) {
 		mayBeStoredTo := sync.OnceValue(func() bool { return fs.mayBeStoredTo(f) })
@@ -42,7 +45,7 @@ func (fs *filesystem) readPages(r *request, f *openFile, into []byte, offset uin
 		return 0, err
 	}
 	fs.catchUpWith(r.ctx, f)
-	return n, cmp.Or(f.MayRead(r.ctx, r.caller), f.MayLoad())
+	return n, cmp.Or(f.MayRead(r.ctx, r.caller), f.MayLoad(), fs.checkLoadForCopy(r, f, offset))
 }
 
 // outlastOutage repeats the load of a page fault. An outage takes the pages of running programs, and must not kill them with SIGBUS, however long it lasts.

@@ -12,7 +12,7 @@ import (
 // of the steps before, all of which saw one state, and the program goes on with a new call.
 //
 // It hears of each step if the source is open for direct I/O and the kernel splices that by READ requests (see mendRead).
-// Before Linux 6.5 a step through the pages begins with a GETATTR. Later kernels splice cached pages unasked.
+// Before Linux 6.5 a step through the pages begins with a GETATTR. Later kernels splice cached pages unasked, so only a step that loads one is heard.
 
 // errSourceChanged ends a call that has read something, so its program gets a count.
 const errSourceChanged = syscall.EINTR
@@ -34,6 +34,26 @@ func (fs *filesystem) noteCopyStep(r *request, f *openFile, call proc.Call, read
 		return nil
 	}
 	if _, toAnother := reader.SplicesFrom(call, uint64(r.inode)); toAnother {
+		return errSourceChanged
+	}
+	return nil
+}
+
+// checkLoadForCopy is for pages that have been read, where steps may be unheard. A load beyond the start of a copy follows bytes that have been sent,
+// so the file must be unchanged since before that call: since the open, or the thread's last load at a copy's start. The next call starts at the refused page.
+func (fs *filesystem) checkLoadForCopy(r *request, f *openFile, offset uint64) error {
+	reader := r.thread()
+	state := f.ReadState(uint32(reader))
+	if !fs.splicesUnasked.Load() || f.openedIn.LastedUntil(state) || !reader.MayBeCopying() {
+		return nil
+	}
+	call := r.asker().Call()
+	start, toAnother := reader.SplicesFrom(call, uint64(r.inode))
+	switch last, _ := fs.longReads.steps.Peek(reader); {
+	case !toAnother || !call.IsCopy():
+	case offset <= start:
+		fs.longReads.steps.Add(reader, copyStep{file: f, state: state})
+	case last.file != f || !last.state.LastedUntil(state):
 		return errSourceChanged
 	}
 	return nil

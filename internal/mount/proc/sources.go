@@ -36,6 +36,7 @@ type Sources struct {
 	// MayUseAIO says that some process of the machine has set up Linux AIO. UsesAIO is left for the caller to set: see Thread.HasAIO.
 	// Such a read outlasts its call, and may outlast its descriptor.
 	MayUseAIO, UsesAIO bool
+	Sending            bool // a thread sleeps in process_vm_writev(2)
 
 	unknown bool // its threads end faster than they can be asked
 	descriptors
@@ -87,6 +88,7 @@ func (r *Reader) look() Sources {
 		s.Children = append(s.Children, thread.children()...)
 		text := glance(thread.path("syscall"))
 		call, _ := parseCall([]byte(text))
+		s.Sending = s.Sending || call.sends()
 		s.submitting = s.submitting || call.Number == unix.SYS_IO_SUBMIT
 		if read, _ := call.asRead(); read.IsRead() && r.pins(thread, read) || strings.HasPrefix(text, "running") && found().foreign {
 			s.reading = append(s.reading, thread)

@@ -27,6 +27,17 @@ func (t Thread) SplicesFrom(call Call, inode uint64) (offset uint64, seen bool) 
 	return t.startOfCopy(from, at), true
 }
 
+// MayBeCopying reports whether the thread sleeps in a call that IsCopy, or waits for a processor in one. It does not wait for a thread that runs.
+func (t Thread) MayBeCopying() bool {
+	call, running, _ := t.BlockedIn()
+	if running && Stack(t.read("stack")).has(" splice_direct_to_actor") {
+		return true
+	} else if running {
+		call, _, _ = t.BlockedIn() // it may just have fallen asleep
+	}
+	return call.IsCopy()
+}
+
 // CopyLength returns how many bytes a call that IsCopy will copy if nothing stops it, as its source is now.
 func (t Thread) CopyLength(call Call) uint64 {
 	const sendfile386, copyFileRange386 = 187, 377

@@ -42,6 +42,13 @@ func (f *File) evict(ctx context.Context, es *evictions) (done bool) {
 		f.evicting = true
 	}
 	if !es.underWay {
+		sending := false
+		if f.unlocked(func() { sending = f.table.kernel.IsBeingSentTo(f.inode) }); sending {
+			if es.idle, done = 0, time.Since(es.began) > readPatience; done {
+				f.table.client.LosePage(f.inode)
+			}
+			return done
+		}
 		f.unpinIfIdle()
 		alone := false
 		f.unlocked(func() { alone = f.table.kernel.ReadsAlone(f.inode) })

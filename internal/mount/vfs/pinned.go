@@ -17,10 +17,16 @@ import (
 // It does not need mu.
 func (f *File) mayBePinned(offset uint64, data []byte) bool {
 	k := f.table.kernel
-	return k.MayBeReadInto(f.inode, func() bool {
+	reading := k.MayBeReadInto(f.inode, func() bool {
 		held := make([]byte, len(data))
 		return !bytes.HasPrefix(data, held[:k.ReadCache(f.inode, offset, held)])
 	})
+	if reading || !k.IsBeingSentTo(f.inode) {
+		return reading
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.evicting // which spares a sender's pages
 }
 
 // notePins is for pages that have been written back. Before Linux 6.16 they may have been dropped already.
@@ -85,7 +91,8 @@ func (f *File) unpinIfIdle() {
 		return
 	}
 	since, reading := f.serial, false
-	f.unlocked(func() { reading = f.table.kernel.MayBeReadInto(f.inode, func() bool { return false }) })
+	k := f.table.kernel
+	f.unlocked(func() { reading = k.IsBeingSentTo(f.inode) || k.MayBeReadInto(f.inode, func() bool { return false }) })
 	if reading {
 		return
 	}

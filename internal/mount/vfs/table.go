@@ -67,10 +67,12 @@ type Kernel interface {
 	Offer(inode paddock.Inode, size uint64) uint64
 	// Invalidate writes back and drops every page, from the first to the last. It waits for each that is locked.
 	Invalidate(paddock.Inode)
-	// Evict writes back and reclaims those of the pages that nothing holds, if a program may read directly into a map of the file.
+	// Evict writes back and reclaims those of the pages that nothing holds, if a program may read directly into a map of the file, or send to one.
 	Evict(inode paddock.Inode, pages []uint64) Eviction
 	// MayBeReadInto reports whether such a read may be under way. If none is, but a program makes them, it asks whether one has just landed.
 	MayBeReadInto(inode paddock.Inode, landed func() bool) bool
+	// IsBeingSentTo reports whether a process is seen in a process_vm_writev(2) that may hold pages of a map of the file.
+	IsBeingSentTo(paddock.Inode) bool
 	// MapsDropPages reports whether an mmap(2) can drop every page of its file, with no request.
 	MapsDropPages() bool
 	// ReadsAlone reports whether one process makes direct reads into a map of the file, cannot call mmap(2) during one, and shares the file with no other.

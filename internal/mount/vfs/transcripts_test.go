@@ -92,6 +92,7 @@ type world struct {
 	starved    bool   // the reader waits for a processor
 	stored     bool   // to the first page
 	pinned     *bool  // by a direct read; nil if no program makes those
+	sending    bool   // by process_vm_writev
 	landing    func() // of the reply whose caller holds the inode's lock
 
 	size      uint64
@@ -183,6 +184,8 @@ func (w *world) do(ctx context.Context, words []string) {
 		w.with(func() { w.starved = words[0] == "starve" })
 	case "pin", "unpin": // the first page
 		w.with(func() { w.pinned, w.stored = new(words[0] == "pin"), w.stored || words[0] == "pin" })
+	case "send", "sent": // to the first page
+		w.with(func() { w.sending, w.pinned, w.stored = words[0] == "send", new(false), true })
 	case "writeback":
 		w.WriteBack(inode)
 	case "mmap": // of a direct descriptor
@@ -400,6 +403,8 @@ func (w *world) Patience() time.Duration                { return time.Minute }
 func (w *world) MapsDropPages() bool { return true }
 
 func (w *world) ReadsAlone(paddock.Inode) bool { return true }
+
+func (w *world) IsBeingSentTo(paddock.Inode) bool { return locked(w, func() bool { return w.sending }) }
 
 func (w *world) MayBeReadInto(_ paddock.Inode, landed func() bool) bool {
 	pinned := locked(w, func() *bool { return w.pinned })

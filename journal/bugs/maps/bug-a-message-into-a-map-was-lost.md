@@ -1,0 +1,17 @@
+# What `process_vm_writev` put into a shared map was lost
+
+**Found by** a tester, a model, with no fault.
+
+**How it showed.** One process put 16 MiB into another's map, while another node wrote one byte elsewhere in the file. `msync` succeeded, and 15 of 20 messages lacked up to 3 MB.
+
+**Cause.** The call pins up to 1,024 pages and then fills them. A recall dropped them in between. The mount looked only for direct reads, and only by the map's own users.
+
+**Fix.** A load by a thread in that call marks the open file, and so does one of the map's users or their descendants that sleeps in it (`mount/page_senders.go`). A recall of such a file waits while a sender is seen, and then has the pages reclaimed, which spares those of a sender that it could not see.
+If the wait lasts 10 s, or the kernel drops a page by itself while a sender is seen, the next sync fails.
+
+**Test.** The transcript `recall-in-a-send`. Cases: `message-put-into-a-map-survives`, `first-message-into-a-loaded-map-survives`.
+
+**Cost.** Each load through an `O_RDWR` descriptor reads one file in `/proc`. Other nodes wait for a message to end, and a sender that never pauses can make its receiver's sync fail.
+
+**What is left.** Any other sender is unknown, so its first message into pages that the receiver has touched can be lost (`first-message-from-a-stranger-survives`, 20 of 20).
+Any process may be that sender, and `/proc` shows no call of a thread that has a processor. To look at every thread, or to reclaim, at every recall would narrow that, but each turn of a database's map would pay for it. That was not built.
