@@ -9,7 +9,7 @@ The sources are Debian's Linux 6.1.197 and 6.12.124. The runs were on 7.3, whose
 | `write-lease-excludes` | Holds | The kernel's |
 | `getcwd-follows-another-nodes-move` | Holds | The kernel's |
 | `offset-of-an-append-is-true` | Holds for a cure. It does not rule out an error. | No cure exists. Two errors do, and each breaks ordinary programs, so this one is a choice. |
-| `one-sendfile-sees-one-state` | Wrong for both sources | Cured wherever the kernel asks. The kernel's where it splices cached pages, as 7.3 does. |
+| `one-sendfile-sees-one-state` | Wrong for both sources | Cured wherever the kernel asks. Where it splices cached pages, as 7.3 does, [a copy is now ended at its next load](../bugs/reads/bug-a-sendfile-went-on-after-its-pages-were-dropped.md). |
 
 ## A lock on a directory
 

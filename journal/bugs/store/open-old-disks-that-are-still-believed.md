@@ -16,7 +16,7 @@
 
 A snapshot that lacks the last piece of an arena [is now known](../blocks/bug-last-second-snapshots-took-new-files.md). That [holds while a partition is down](../../decisions/first-disks-and-last-seconds.md) too. It also [holds for an arena that was retired within that second](../../decisions/old-disks-each-with-its-end.md).
 
-For a snapshot that lacks nothing, no fix is possible, since it is the disk, byte for byte. One such disk is enough for new files to be placed.
+A copy that lacks nothing [is known on a bare mount point](../blocks/bug-an-exact-copy-on-a-bare-mount-point-was-trusted.md). Anywhere else it cannot be told from a disk that was moved on purpose (`exact-copies-of-block-disks-take-no-only-copies`). One such disk is enough for new files to be placed.
 Those give `EIO` if the right disks then return all together. Nothing is destroyed: the right disks are known to be behind, and every file is there if they return in turn.
 
 These came before the fix:
@@ -26,3 +26,9 @@ These came before the fix:
 | Every restarted server stands in until it is proved. Committed as "Try: let every restarted block server stand in", and reverted. | The case holds. But after any power cut no file could be written until a server had read all it holds: 28 hours for 20 TB at 200 MB/s. |
 | A note beside `cluster.json`, as metadata servers keep | Not built. Every write of all a host's disks would wait for a sync of its system disk. |
 | Each publication stores its copies' tallies | Not built. It adds two rows to each, and after a restart writes would need every partition. A server that was idle for that second passes all the same. |
+
+This came after it:
+
+| Attempt | Outcome |
+|---|---|
+| Any file with another inode number or time of birth stands in, and is accepted only while some other server is sure. | The case holds. But after all the disks were moved on purpose, no file could be written, and nothing would have ended that. It needs a command by which the operator accepts a disk. A snapshot of a volume keeps both numbers, and would pass all the same. |
