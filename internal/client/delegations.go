@@ -8,6 +8,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/boottime"
 	"github.com/paddockfs/paddock/internal/client/cache"
 	"github.com/paddockfs/paddock/internal/client/delegation"
 	"github.com/paddockfs/paddock/internal/fs/schema"
@@ -82,6 +83,11 @@ func (c *Client) Delegation(inode paddock.Inode) delegation.Mode {
 // DelegationLasts returns how long the file's delegation is sure to stand, even if the mount does nothing more. It may be 0 or less.
 func (c *Client) DelegationLasts(inode paddock.Inode) time.Duration {
 	return c.latest().delegations.Lasts(inode)
+}
+
+// UnleasedUntil returns when a held mount loses a delegation that the servers know nothing of, unless it hears from them. It is zero for any other.
+func (c *Client) UnleasedUntil(inode paddock.Inode) time.Time {
+	return c.latest().delegations.UnleasedUntil(inode)
 }
 
 // willAcquire reports whether a file that is opened with these flags should bring its delegation along.
@@ -230,13 +236,19 @@ func longPoll[Request, Reply any](ctx context.Context, d delegate, p paddock.Par
 	return reply, d.lease.Notice(err)
 }
 
-func (d delegate) GetAttr(ctx context.Context, inode paddock.Inode) (api.Attr, error) {
+func (d delegate) GetAttr(ctx context.Context, inode paddock.Inode) (attr api.Attr, granted time.Time, err error) {
 	key := schema.InodeKey(inode)
-	for pause := time.Millisecond; d.cache != nil && pause < lastGrantPause && !d.cache.Read(func(tx *cache.Tx) { tx.Get(key) }); pause *= 2 {
+	for pause := time.Millisecond; d.cache != nil && pause < lastGrantPause; pause *= 2 {
+		var window time.Duration
+		if asked := boottime.Now(); d.cache.Read(func(tx *cache.Tx) { tx.Get(key); window = tx.Window() }) {
+			granted = asked.Add(window)
+			break
+		}
 		d.cache.Want(key, true)
 		wait.For(ctx, pause)
 	}
-	return d.Client.GetAttr(ctx, inode)
+	attr, err = d.Client.GetAttr(ctx, inode)
+	return attr, granted, err
 }
 
 func (d delegate) Recall(inode paddock.Inode, lost bool) {

@@ -82,7 +82,7 @@ func (fs *filesystem) timesOf(inode paddock.Inode, f *guardedFile) guard.Pages {
 	case left > 0:
 		f.lost = lost
 	case lasts == 0 && fs.client.Delegation(inode) >= f.Held: // there is none to lose, or the servers do not know of it
-		f.lost = time.Time{}
+		f.lost = fs.client.UnleasedUntil(inode)
 	case f.lost.IsZero() || lost.Before(f.lost):
 		f.lost = lost
 	}

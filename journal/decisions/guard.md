@@ -95,7 +95,7 @@ It killed a mount that was paused for 30 s with one dirty page. It took up to 8,
 What we got wrong on the way:
 
 - The first notices for dirty files could all fall asleep on loads, before the guard had read the queue. Half of those threads are now kept for the last call.
-- The time for which the guard had got nowhere ran on while it had nothing to do. The first job after that killed the mount: 4 runs of 13 of `busy-maps-outlast-long-pauses` on overloaded cores showed that kill or a dead mount, and none of 8 longer ones after the fix.
+- The time for which the guard had got nowhere ran on while it had nothing to do. The first job after that killed the mount: `busy-maps-outlast-long-pauses` failed 5 runs of 13 on overloaded cores, of which we traced one, and none of 8 longer ones after the fix.
 - The guard looked at the mount's write-backs only once. A mount whose reader ran, but not its beat, took the later ones from under it.
 - A write through the page cache can lock its last page. On Linux 6.1, 64 of those used up the threads and had the mount killed, which a tester, a model, found. Such a page may also be unlocked, so it gets one notice of its own, from threads that are counted apart.
 - We guessed 0.1 µs for a page on each core, and that a large file's parts would be dropped side by side.

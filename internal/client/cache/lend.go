@@ -39,6 +39,9 @@ func (tx *Tx) Lasts(k kv.Key) time.Duration {
 	return tx.longestLoan()
 }
 
+// Window returns how long what has been read is sure to stand, unless it is recalled.
+func (tx *Tx) Window() time.Duration { return tx.closes.Sub(tx.now) }
+
 func (tx *Tx) longestLoan() time.Duration { return min(max(tx.closes.Sub(tx.now)-Slack, 0), maxLoan) }
 
 // takeBack returns once no borrower that heeds recalls can be using the dropped items. It reports false if the cache is closed first.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/boottime"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -40,8 +41,8 @@ type Client interface {
 	Delegate(ctx context.Context, file paddock.Inode, mode Mode, upgrade bool) (api.Attr, error)
 	Claim(ctx context.Context, file paddock.Inode, mode Mode) (ready bool, err error)
 	Recalls(ctx context.Context, p paddock.Partition) (*api.RecallsReply, error)
-	// GetAttr also tries to have the cache granted the file's record. See RecordRecalled.
-	GetAttr(ctx context.Context, file paddock.Inode) (api.Attr, error)
+	// GetAttr also tries to have the cache granted the file's record, and says until when it is, by package boottime. See RecordRecalled.
+	GetAttr(ctx context.Context, file paddock.Inode) (_ api.Attr, granted time.Time, _ error)
 	// Drain returns once what has been written to the file is published or dropped.
 	Drain(ctx context.Context, file paddock.Inode)
 	// Recall asks the mount to return a delegation, or tells it that one is lost.
@@ -131,7 +132,7 @@ func (h *Holder) Lent(file paddock.Inode) Mode {
 	if r := h.find(file); r != nil && r.held != nil && r.lasts(h.watches[file.Partition()]) > 0 {
 		return r.held.lent
 	}
-	if u := h.unleased[file]; u != nil && !u.stale {
+	if u := h.unleased[file]; u != nil && !u.stale && boottime.Until(u.until) > 0 {
 		return Shared
 	}
 	return None

@@ -80,8 +80,8 @@ func (s *transcript) Recalls(ctx context.Context, _ paddock.Partition) (*api.Rec
 }
 
 func (s *transcript) Claim(context.Context, paddock.Inode, Mode) (bool, error) { return true, nil }
-func (s *transcript) GetAttr(context.Context, paddock.Inode) (api.Attr, error) {
-	return api.Attr{}, nil
+func (s *transcript) GetAttr(context.Context, paddock.Inode) (api.Attr, time.Time, error) {
+	return api.Attr{}, time.Time{}, nil
 }
 func (s *transcript) Drain(context.Context, paddock.Inode) { s.note("drain") }
 func (s *transcript) Recall(paddock.Inode, bool)           { s.note("recall") }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/boottime"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -15,6 +16,8 @@ import (
 const (
 	// unleasedPause is how long such a mount's pages may be stale, if it could have no grant.
 	unleasedPause = 500 * time.Millisecond
+	// ungrantedFor is how long they may be if it then gets no answer.
+	ungrantedFor = 2 * time.Second
 	// recallPatience outlasts any grant.
 	recallPatience = 5 * time.Second
 )
@@ -22,19 +25,21 @@ const (
 type unleased struct {
 	version uint64
 	stale   bool
+	until   time.Time
 	lent    context.Context
 	end     context.CancelFunc
 }
 
 func (h *Holder) acquireUnleased(ctx context.Context, file paddock.Inode) error {
 	var attr api.Attr
+	var until time.Time
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for overtaken := true; overtaken; {
 		var err error
 		before := h.recordsRecalled
 		h.mu.Unlock()
-		attr, err = h.client.GetAttr(ctx, file)
+		attr, until, err = h.check(ctx, file)
 		if h.mu.Lock(); err != nil {
 			return err
 		}
@@ -45,23 +50,48 @@ func (h *Holder) acquireUnleased(ctx context.Context, file paddock.Inode) error 
 	}
 	if h.unleased[file] == nil {
 		lent, cancel := context.WithCancel(context.Background())
-		h.unleased[file] = &unleased{version: attr.Version, lent: lent, end: cancel}
-		goodFor := h.goodFor
-		h.client.Spawn(func() { h.recallOnChange(lent, file, attr.Version, goodFor) })
+		u := &unleased{version: attr.Version, until: until, lent: lent, end: cancel}
+		h.unleased[file] = u
+		h.client.Spawn(func() { h.recallOnChange(file, u) })
 	}
 	return nil
 }
 
-func (h *Holder) recallOnChange(lent context.Context, file paddock.Inode, version uint64, goodFor time.Duration) {
-	for wait.For(lent, unleasedPause) {
-		ctx, cancel := context.WithTimeout(lent, goodFor)
-		attr, err := h.client.GetAttr(ctx, file)
+// check returns the file's attributes, and until when pages of that version may be used.
+func (h *Holder) check(ctx context.Context, file paddock.Inode) (api.Attr, time.Time, error) {
+	attr, until, err := h.client.GetAttr(ctx, file)
+	if until.IsZero() { // counted from the answer, or a slow link would never let it load a page
+		until = boottime.Now().Add(ungrantedFor)
+	}
+	return attr, until, err
+}
+
+// recallOnChange is the only writer of u.until.
+func (h *Holder) recallOnChange(file paddock.Inode, u *unleased) {
+	for wait.For(u.lent, unleasedPause) {
+		ctx, cancel := context.WithTimeout(u.lent, boottime.Until(u.until))
+		attr, until, err := h.check(ctx, file)
 		cancel()
-		if lent.Err() == nil && (err != nil || attr.Version != version) {
+		h.mu.Lock()
+		stands := err == nil && attr.Version == u.version && boottime.Until(u.until) > 0
+		if stands {
+			u.until = until
+		}
+		if h.mu.Unlock(); !stands && u.lent.Err() == nil {
 			h.recallUnleased(file)
 			return
 		}
 	}
+}
+
+// UnleasedUntil returns when such a delegation lapses unless it is checked again, or else the zero time.
+func (h *Holder) UnleasedUntil(file paddock.Inode) (until time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if u := h.unleased[file]; u != nil {
+		until = u.until
+	}
+	return until
 }
 
 // RecordRecalled must have returned before the cache confirms the recall of the file's record.

@@ -6,7 +6,7 @@
 
 **Cause.** Every delegation had lapsed. Each recall read the state of every thread of the machine and the descriptors of the busy ones, and then watched those threads, to find reads that made no request.
 
-**Fix.** Recalls that come together share the search, and then the watch (`wait.Rounds`). A round begins after all its callers came, so it shows what a search of their own would. To share only the search left 12 s.
+**Fix.** Recalls that come together share the search, and then the watch (`wait.Rounds`). A round begins after all its callers came, so it shows what a search of their own would. To share only the search left 12 s, and to share both left 6 s, in one run each.
 
 **Tests.** `proc`: `TestFilesShareOneSearchForTheirReaders`. Case: `open-textures-are-read-soon-after-an-outage`.
 
