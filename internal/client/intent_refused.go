@@ -23,10 +23,28 @@ func (h *Handle) RefuseWrite(ctx context.Context, part *Part, cause error) {
 	}
 }
 
-// noteRefusal reports whether it has failed the draft, as it does in an outage.
-// A killed process fails nobody, and a refusal such as ENOSPC is for its caller alone, as on a local disk.
+// RefuseCopy is for a copy to the file that has failed at its source, and so has brought no part.
+func (c *Client) RefuseCopy(ctx context.Context, target paddock.Inode, span schema.Span, cause error) {
+	f := c.files.find(target)
+	if f == nil {
+		return
+	}
+	f.mu.Lock()
+	d := f.draft
+	f.mu.Unlock()
+	if d != nil && d.noteMissing(ctx, cause, func() schema.Span { return span }) {
+		d.awaitWithdrawal()
+	}
+}
+
 func (d *draft) noteRefusal(ctx context.Context, part *Part, cause error) (failed bool) {
-	if part.Mapped || len(part.Data) == 0 || ctx.Err() != nil {
+	return !part.Mapped && len(part.Data) > 0 && d.noteMissing(ctx, cause, func() schema.Span { return d.restOfCall(part) })
+}
+
+// noteMissing reports whether it has failed the draft, as it does in an outage.
+// A killed process fails nobody, and a refusal such as ENOSPC is for its caller alone, as on a local disk.
+func (d *draft) noteMissing(ctx context.Context, cause error, where func() schema.Span) (failed bool) {
+	if ctx.Err() != nil {
 		return false
 	}
 	d.file.mu.Lock()
@@ -35,7 +53,7 @@ func (d *draft) noteRefusal(ctx context.Context, part *Part, cause error) (faile
 	if !counts {
 		return false
 	}
-	span := d.restOfCall(part)
+	span := where()
 	defer func() { d.reportLate(d.file.client.latest()) }()
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 func TestAFileLacksEachWriteThatFollowedItsLoss(t *testing.T) {
@@ -79,4 +81,19 @@ func TestTheNextEpochReportsAWriteThatWasRefusedAfterASync(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestACopyThatFailsAtItsSourceInAnOutageFailsItsTarget(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+		b.Must(errors.Join(b.Mounts[1].WriteFile("current", []byte("old")), h.WriteAt(ctx, []byte("head"), 0), h.Sync(ctx)))
+		b.client.RefuseCopy(ctx, h.Inode(), schema.Span{From: 4, To: 8}, paddock.ErrUnavailable)
+		b.expectErrno("the close", h.Close(ctx), syscall.EIO)
+		if b.replacesWithRetries() {
+			t.Fatal("the file replaced another")
+		}
+		if overwrite(4, "body")(b); !b.replacesWithRetries() {
+			t.Error("the file replaced no other once it had been written again")
+		}
+	})
 }

@@ -97,6 +97,8 @@ func (r *request) prompt() bool {
 func (r *request) end(err error) fuse.Status {
 	if r.ctx.Err() != nil && errors.Is(err, paddock.ErrUnavailable) {
 		err = syscall.EINTR
+	} else if paddock.Transient(err) {
+		r.failCopy(err)
 	}
 	return r.endChange(err)
 }

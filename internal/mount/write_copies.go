@@ -5,7 +5,9 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -23,6 +25,13 @@ type copyCall struct {
 func (fs *filesystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	fs.files.get(in.FhOut).copies.Store(proc.Thread(in.Pid), copyCall{next: in.OffOut, end: in.OffOut + in.Len})
 	return 0, fuse.Status(syscall.EOPNOTSUPP)
+}
+
+// failCopy is for a request that an outage has failed. If that was to read the source of a copy, its target hears nothing from the kernel.
+func (r *request) failCopy(cause error) {
+	if target, offset, length := r.thread().CopyTarget(r.asker().Call()); target.Device == r.fs.number && length > 0 {
+		r.fs.client.RefuseCopy(r.ctx, paddock.Inode(target.Inode), schema.Span{From: offset, To: offset + length}, cause)
+	}
 }
 
 // takeCopy returns the zero copyCall if the thread has none.
