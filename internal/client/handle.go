@@ -66,6 +66,11 @@ func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flag
 	if err := c.files.admit(who, inode); err != nil {
 		return nil, err
 	}
+	if Wants(flags)&access.Write != 0 {
+		if err := c.outlastTornDraft(ctx, inode); err != nil {
+			return nil, err
+		}
+	}
 	f, asked := c.files.hold(c, inode), time.Now()
 	if err := outlastExit(ctx, func() error { return f.open(ctx, under, who, Wants(flags)) }); err != nil {
 		c.files.release(f)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -46,6 +47,8 @@ type loss struct {
 
 	// unheard has the writers who have had no error. It is guarded by losses.mu.
 	unheard []writer
+	// foretold is that of its draft. Its own reports replace that one.
+	foretold uint64
 }
 
 func (l *loss) isTold() bool { return len(l.unheard) == 0 }
@@ -58,7 +61,7 @@ func (ls *losses) isTold(l *loss) bool {
 
 // asIntent leaves out what is Missing. On full disks an error excuses nothing, since so many programs go on regardless.
 func (l *loss) asIntent(heard bool) *schema.Intent {
-	intent := &schema.Intent{Number: l.number, Version: l.version, NoRoom: errors.Is(l.err, syscall.ENOSPC), Lasting: !heard && !l.deserted}
+	intent := &schema.Intent{Number: cmp.Or(l.foretold, l.number), Version: l.version, NoRoom: errors.Is(l.err, syscall.ENOSPC), Lasting: !heard && !l.deserted}
 	if heard && !intent.NoRoom {
 		intent.State = schema.Unfinished
 	}
@@ -72,7 +75,7 @@ func (d *draft) noteLoss() {
 		version = *d.pin // a later one is a successor's
 	}
 	unheard := slices.Collect(maps.Keys(d.writers))
-	d.loss = &loss{err: d.err, draft: d, ordered: d.ordered, version: version, deserted: d.pin != nil, unheard: unheard, missing: d.missing()}
+	d.loss = &loss{err: d.err, draft: d, ordered: d.ordered, version: version, deserted: d.pin != nil, unheard: unheard, missing: d.missing(), foretold: d.foretold}
 	d.file.client.losses.add(&d.file.attr, d.file.inode, d.loss)
 	d.oweReport()
 	d.reportLoss(true, len(unheard) == 0)

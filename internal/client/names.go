@@ -123,6 +123,9 @@ func (c *Client) Rename(ctx context.Context, who Caller, request api.RenameReque
 // SetAttr is chmod(2), chown(2), truncate(2) or utimensat(2). This mount's earlier
 // writes are published first, or they would later undo the size, time or mode that it sets.
 func (c *Client) SetAttr(ctx context.Context, who Caller, request api.SetAttrRequest) (api.Attr, error) {
+	if err := c.outlastTornDraft(ctx, request.Inode); err != nil {
+		return api.Attr{}, err
+	}
 	if f := c.files.find(request.Inode); f != nil {
 		if made, err := f.flushWithTimes(ctx, who, request); err != nil || made != nil {
 			return c.seen(made, err)

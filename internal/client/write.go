@@ -75,7 +75,7 @@ type step struct{ serial, offset uint64 }
 func (d *draft) write(ctx context.Context, part Part) error {
 	err := d.writeInTurn(ctx, part)
 	if errors.Is(err, errTorn) {
-		d.awaitTornEnd(ctx)
+		_ = d.awaitTornEnd(ctx) // the write has failed either way
 	}
 	return err
 }

@@ -60,6 +60,8 @@ type draft struct {
 	cutWanted  bool
 	// torn is nil unless call is. It closes once the draft has failed; see tear.
 	torn chan struct{}
+	// foretold, unless it is 0, is the number under which tear has reported the loss that is to come.
+	foretold uint64
 	// returnedParts is parts as of the Return of a delegation, until its drain begins.
 	returnedParts *uint64
 	// endedCopies has, by thread, the Stepwise calls that have been ended and may not have returned.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/paddockfs/paddock/internal/client"
 )
@@ -49,4 +50,35 @@ func TestATornCallIsDroppedAlone(t *testing.T) {
 			})
 		}
 	}
+}
+
+// tearSlowly tears a call of "f" while the block servers are out of reach, so that the one before it is published only 3 s later.
+func (b bench) tearSlowly() {
+	ctx, h, always := b.Context(), b.create("f", os.O_WRONLY), func() bool { return true }
+	b.Must(b.Mounts[1].WriteFile("good", []byte("good")))
+	b.Must(h.WriteAt(ctx, []byte("header"), 0))
+	b.Must(h.WritePart(ctx, client.Part{Data: []byte("torn"), Offset: 6, Call: &client.Call{Thread: 7, Returned: always, Torn: always}}))
+	time.AfterFunc(3*time.Second, b.cutOffBlocks())
+	b.client.Between(h.Inode(), 0)
+	h.Release()
+	time.Sleep(time.Second)
+}
+
+func TestATornFileReplacesNothingWhileItsEarlierCallsAreUnpublished(t *testing.T) {
+	run(t, func(b bench) {
+		b.tearSlowly()
+		b.expectErrno("a rename over another file", b.Mounts[1].Rename("f", "good", 0), syscall.EIO)
+		time.Sleep(time.Minute)
+		b.expectPublished("f", []byte("header"))
+		b.expectErrno("a later one", b.Mounts[1].Rename("f", "good", 0), syscall.EIO)
+	})
+}
+
+func TestARerunDoesNotFailWithATornCall(t *testing.T) {
+	run(t, func(b bench) {
+		b.tearSlowly()
+		b.Must(b.Mounts[0].WriteFile("f", []byte("rerun")))
+		b.Must(b.Mounts[1].Rename("f", "good", 0))
+		b.expectPublished("good", []byte("rerun"))
+	})
 }
