@@ -67,9 +67,6 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 		taken := fs.watchPaged(r, f, call, &part, synced)
 		defer func() { taken(err) }()
 	}
-	if err == nil && part.Call != nil && part.Call.Stepwise {
-		fs.watchCopy(r, f, call, &part)
-	}
 	if rest, goesOn := f.followCopy(r.thread(), call, &part); goesOn {
 		rest.fsyncFollows, synced = synced && !f.syncs && !f.direct, f.syncs
 		defer func() {

@@ -51,37 +51,6 @@ func (f *openFile) followCopy(thread proc.Thread, call proc.Call, part *client.P
 	return c, c.next < c.end
 }
 
-// A watchedCopy is the latest copy to an open file. The kernel leaves one between two steps if its caller is killed, and asks nothing.
-type watchedCopy struct {
-	thread      proc.Thread
-	serial      uint64
-	start, end  uint64 // offsets in the target
-	program     *proc.Program
-	replaceable bool
-}
-
-// watchCopy prepares a part of a Stepwise call.
-func (fs *filesystem) watchCopy(r *request, f *openFile, call proc.Call, part *client.Part) {
-	c, reached := watchedCopy{thread: r.thread(), serial: part.Call.Serial, start: part.Offset}, part.Offset+uint64(len(part.Data))
-	if last := f.synced.copy.Load(); last != nil && last.thread == c.thread && last.serial == c.serial && f.Continues(part) {
-		c = *last
-	}
-	if reached >= c.end { // the source may have grown
-		c.end = c.start + c.thread.CopyLength(call)
-	}
-	// A file in /sys claims to have a page, whatever it has.
-	if reached >= c.end || c.end-c.start <= uint64(syscall.Getpagesize()) {
-		return
-	}
-	if c.program == nil {
-		c.program, c.replaceable = fs.programs.Of(r.asker()), r.asker().IsReplaceable()
-	}
-	f.synced.copy.Store(&c)
-	part.Call.Torn = func() bool {
-		return (c.replaceable || c.thread.IsDying()) && !c.thread.HasExited() && !c.program.SeemsToRun()
-	}
-}
-
 // isAmidCopy reports whether an FSYNC is the kernel's own, after a step that is not its call's last.
 func (f *openFile) isAmidCopy(thread proc.Thread) bool {
 	c := f.takeCopy(thread)

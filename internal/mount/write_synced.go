@@ -26,8 +26,7 @@ type syncedCall struct {
 	taken   uint64 // into the draft
 	seeks   bool   // the call goes by the open file's offset
 
-	lag  atomic.Pointer[lag]         // see write_killed.go
-	copy atomic.Pointer[watchedCopy] // see write_copies.go
+	lag atomic.Pointer[lag] // see write_killed.go
 }
 
 // A partID tells a part from those of other calls.
