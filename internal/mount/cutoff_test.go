@@ -3,6 +3,7 @@ package mount_test
 import (
 	"os"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -44,8 +45,11 @@ func TestAMountThatGetsNoAnswerDropsDirtyPagesAndKeepsTheirStores(t *testing.T) 
 	defer c.Resume("block1")
 	defer c.Resume("meta1")
 	clustertest.Eventually(t, "the pages are gone", func() bool { return !holdsAny(t, pages) })
+	synced := make(chan error)
+	go func() { synced <- unix.Syncfs(int(file.Fd())) }() // which names no file, and finds no dirty page
+	time.Sleep(500 * time.Millisecond)
 	c.Resume("meta1")
 	c.Resume("block1")
-	must(t, unix.Msync(pages, unix.MS_SYNC))
+	must(t, <-synced)
 	expectContent(t, c.Mount(2), "table", want)
 }

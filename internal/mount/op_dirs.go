@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/fusedev"
+	"github.com/paddockfs/paddock/internal/mount/vfs"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -90,7 +92,8 @@ func (fs *filesystem) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.St
 	if in.Fh == fusedev.WholeFilesystem && r.asker().MayBeIn(unix.SYS_SYNCFS) {
 		return r.endChange(fs.syncAll(r.ctx))
 	}
-	return r.endChange(fs.client.FlushAll(r.ctx)) // sync(2) and umount(2) tell of no error, so they must not use up the report of a loss
+	answered := fs.forEachWritten(func(file *vfs.File) error { return file.AwaitAnswered(r.ctx) })
+	return r.endChange(cmp.Or(answered, fs.client.FlushAll(r.ctx))) // sync(2) and umount(2) tell of no error, so they must not use up the report of a loss
 }
 
 func (fs *filesystem) ReleaseDir(in *fuse.ReleaseIn) {

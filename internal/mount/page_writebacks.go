@@ -6,7 +6,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/paddockfs/paddock/internal/client/delegation"
 	"github.com/paddockfs/paddock/internal/mount/fusedev"
 	"github.com/paddockfs/paddock/internal/mount/vfs"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -26,7 +25,7 @@ func (fs *filesystem) writeBack(r *request, f *openFile, in *fuse.WriteIn, data 
 	w.Checked = func() {
 		turn := fs.device.Turn(&in.InHeader)
 		if !w.Answered {
-			go fs.answerOnceLost(waiting, *in, turn != nil)
+			go fs.answerOnceLost(waiting, f.record, *in, turn != nil)
 		}
 		if turn != nil {
 			<-turn
@@ -36,9 +35,9 @@ func (fs *filesystem) writeBack(r *request, f *openFile, in *fuse.WriteIn, data 
 }
 
 // answerOnceLost gives a write-back time to be served, unless it is behind one that has had that in vain.
-func (fs *filesystem) answerOnceLost(waiting context.Context, in fuse.WriteIn, behind bool) {
+func (fs *filesystem) answerOnceLost(waiting context.Context, record *vfs.File, in fuse.WriteIn, behind bool) {
 	for ; behind || wait.For(waiting, takePause); behind = false {
-		if fs.client.Delegation(fs.nodes.Inode(in.NodeId)) != delegation.Exclusive {
+		if record.IsLost() {
 			fs.device.AnswerEarly(in)
 			return
 		}

@@ -98,6 +98,7 @@ What we got wrong on the way:
 - The time for which the guard had got nowhere ran on while it had nothing to do. The first job after that killed the mount: `busy-maps-outlast-long-pauses` failed 5 runs of 13 on overloaded cores, of which we traced one, and none of 8 longer ones after the fix.
 - The guard looked at the mount's write-backs only once. A mount whose reader ran, but not its beat, took the later ones from under it.
 - A write through the page cache can lock its last page. On Linux 6.1, 64 of those used up the threads and had the mount killed, which a tester, a model, found. Such a page may also be unlocked, so it gets one notice of its own, from threads that are counted apart.
+- A write-back that has been answered early is in neither the kernel nor the draft. `syncfs` and a mount's end did not wait for those, and lost them in silence, which a tester, a model, found (`syncfs-in-an-outage-keeps-many-stores`). Whatever takes a file's stores now waits for them.
 - We guessed 0.1 µs for a page on each core, and that a large file's parts would be dropped side by side.
 
 These were timed by `mincore`, once each, on three cores of a busy virtual machine:

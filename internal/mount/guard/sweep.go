@@ -248,8 +248,8 @@ func (s *sweeper) step(now int64) pace {
 	s.review(&s.dirty, late || s.ended)
 	s.review(&s.lapsed, late || s.ended)
 	s.review(&s.written, true)
-	d := duty{reads: !s.ended && len(s.clean.waiting) > 0 && s.clean.slow >= fewSlow}
-	exposed := len(s.clean.waiting)+len(s.dirty.waiting)+len(s.lapsed.waiting)+len(s.written.waiting) > 0
+	d := duty{reads: !s.ended && (s.clean.isHeldUp(fewSlow) || s.silence > grace && s.lapsed.isHeldUp(fewSlow))}
+	exposed := slices.ContainsFunc([]*crew{&s.clean, &s.dirty, &s.lapsed, &s.written}, func(c *crew) bool { return c.isHeldUp(c.most) })
 	if late {
 		d.dirty = s.dirty.unfinished()
 		maps.Copy(d.dirty, s.lapsed.unfinished())
@@ -281,6 +281,9 @@ func (s *sweeper) step(now int64) pace {
 	}
 	return patient
 }
+
+// isHeldUp reports whether jobs wait while so many notices sleep.
+func (c *crew) isHeldUp(slow int) bool { return len(c.waiting) > 0 && c.slow >= slow }
 
 func (c *crew) isBusy() bool { return c.threads > c.slow }
 

@@ -273,8 +273,8 @@ func TestWriteBacksAreAnsweredOnlyAtTheLastCallOfASilentMount(t *testing.T) {
 					w.beat()
 				}
 			}
-			if w.runUntil(8, beat); w.hasRead || w.mostThreads > maxThreads {
-				t.Errorf("before the last call %d notices sleep, and the queue has been read: %v", w.mostThreads, w.hasRead)
+			if w.runUntil(8, beat); w.answered > 0 || w.hasRead && beats || w.mostThreads > maxThreads {
+				t.Errorf("before the last call %d notices sleep, %d write-backs are answered, and the queue has been read: %v", w.mostThreads, w.answered, w.hasRead)
 			}
 			if w.runUntil(10, beat); w.killed || w.duty.reads || w.hasRead == beats || (w.left(dirty)+w.left(clean) > 0) != beats {
 				t.Errorf("%d dirty pages and %d clean ones are left; the queue has been read: %v, and still is: %v; killed: %v", w.left(dirty), w.left(clean), w.hasRead, w.duty.reads, w.killed)

@@ -21,7 +21,7 @@ func (f *File) Drop(ctx context.Context) error {
 	f.mu.Lock()
 	defer f.unlock()
 	if !f.hasPages() {
-		return nil
+		return f.awaitAnswered(ctx)
 	}
 	return f.dropInOrder(ctx, everyPage)
 }

@@ -76,6 +76,28 @@ func (f *File) wouldHarm(s span) bool {
 	return s.from < f.refused.to && f.refused.from < s.to || slices.ContainsFunc(f.pagesIn(s), func(index uint64) bool { return f.pages[index].stale })
 }
 
+// IsLost reports whether the file may be dirty, and its delegation has ended without having been given back. Only then may a write-back be answered early.
+func (f *File) IsLost() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.storable && f.isLost()
+}
+
+// AwaitAnswered returns once the client has the stores whose write-backs were answered early. Those are in no page.
+// The recall of a lost delegation ends only after they have been taken.
+func (f *File) AwaitAnswered(ctx context.Context) error {
+	f.mu.Lock()
+	defer f.unlock()
+	return f.awaitAnswered(ctx)
+}
+
+func (f *File) awaitAnswered(ctx context.Context) (err error) {
+	if f.storable && f.isLost() {
+		f.unlocked(func() { err = f.table.kernel.AwaitWriteBacks(ctx, f.inode) })
+	}
+	return err
+}
+
 // TakeStores returns once the client has all that was stored to maps of the range.
 //
 // Before a sync, a close or a direct read the kernel writes back the pages that are dirty. But a fault makes a page writable before it
@@ -90,7 +112,7 @@ func (f *File) TakeStores(ctx context.Context, offset, end uint64) error {
 	for pause := time.Duration(0); ; pause = max(2*pause, firstDirtyPause) {
 		switch suspects = f.differing(suspects, since); {
 		case len(suspects) == 0:
-			return nil
+			return f.awaitAnswered(ctx)
 		case ctx.Err() != nil:
 			return paddock.ErrUnavailable
 		case pause <= lastDirtyPause:
