@@ -7,9 +7,13 @@ The format and the protocol stay at 6, and the level rises to 2. The fixes were 
 | [Listing after the fence](decisions/listing-after-the-fence.md) | A fence whose mount was writing takes one more transaction in partition 0, and a read in each partition. The rename of a directory above its files waits for the listing, which took 1.2 s after 80 deaths with 200 outputs each. |
 | [Incomplete files](bugs/writes/bug-a-change-that-replaced-nothing-excused-a-loss.md) | A truncation, or a write at an offset, reads the standing of each other node that is writing the file. |
 | [Moves between two binds](bugs/writes/bug-a-move-between-two-binds-copied-half-a-file.md) | A file that is being written is not lent to the kernel, and its look-up reads the caller's system call. |
-| Looks in `/proc` | Each reading of a caller's memory makes one `tgkill` more, and each "no" about a process reads its `statm`. A `sendfile` or `copy_file_range` costs two to five more looks. A long write saves a copy and a comparison of 1 MiB. A long synced write waits while another thread of its process waits in `mmap`. |
+| Looks in `/proc` | Each reading of a caller's memory makes one `tgkill` more, and each "no" about a process reads its `statm`. A long write saves a copy and a comparison of 1 MiB. A long synced write waits while another thread of its process waits in `mmap`. |
 | [The guard](decisions/guard.md) | Each request is read by `readv`, and each load or write-back is listed under a mutex. Maps beyond 22 GiB of one file, or 90 GiB on four cores, are dropped and loaded again. |
 | [Direct descriptors](bugs/writes/bug-a-direct-descriptors-close-published-nothing.md) | Each io_uring write to a file that has no descriptor waits for a publication. |
+| [Reruns in place](bugs/writes/bug-a-rerun-in-place-never-mended-a-dead-writers-file.md) | A writer whose first write stops short of the file's end waits for one more commit if it then grows the file. A rejoin waits up to 1 s for the reports of losses. |
+| [Messages into a map](bugs/maps/bug-a-message-into-a-map-was-lost.md) | Each load through an `O_RDWR` descriptor reads one file in `/proc`. Other nodes wait up to 10 s for a sender. |
+| [`sendfile` beside a change](bugs/reads/bug-a-sendfile-went-on-after-its-pages-were-dropped.md) | The first copy after a change may be short. |
+| [Disputed replicas](bugs/store/bug-a-leader-answered-from-a-disputed-state.md) | A partition whose replicas differ with no majority stops until the missing server returns, or until a salvage. |
 | [Long records](bugs/names/bug-a-long-record-did-not-fit-its-reply.md) | A file with hundreds of long names is not cached. |
 | [Listings](bugs/names/bug-a-listing-gave-its-own-new-names.md) | A change in a shared directory takes one more call while that is open on its node. |
 | [Snapshots' rules](bugs/reads/bug-snapshots-lacked-the-live-trees-rules.md) | In a snapshot, attributes with an ACL are kept for 2 s, and none where root is squashed. |

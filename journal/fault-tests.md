@@ -530,19 +530,19 @@ It has since been [traced and fixed](bugs/names/bug-crossing-moves-lost-their-pl
 
 ## Tests that changed with level 2
 
-No test or case left the checks. The second readings are by models that wrote none of the changes.
+No test or case of the last release left the checks. `killed-copy-is-whole` came with a fix, and left with it, since that fix dropped finished copies. It is an expected failure. The second readings are by models that wrote none of the changes.
 
 | Test | Change | Second reading |
 |---|---|---|
 | `lab/hostile`, `makeAsRoot` in `cmd/paddock`, and `cases/programs/protocol.py` | Their joins give a level, since a new filesystem has level 2. | As strict. |
 | `TestASetThatWentBackOnPurposeIsRestored` | It gives `KeepLaterSets`, as an operator must. `TestARestoreRefusesASetThatWasNotPutBack` has the refusal. | As strict. |
 | `TestAServerThatRanThroughARestoreStopsAndIsRefilled`, now `…IsRefilledOnceThatIsDeclared`, and `TestAServerThatWasIdleIgnoresOneThatRanThroughARestore` | With no restore declared, they required that the running server gives its later history up. That was [the bug](bugs/store/bug-a-rollback-was-believed-after-one-answer.md). They now require that the others stand by, declare the restore, and go on to the same checks. | It fits the new rule. A sleep was replaced at the reader's request. No test now covers the exit of a running server that has not heard the lost mark. |
-| `TestAnotherUsersLimitOnFilesIsSeen`, `TestStorersAreThoseWithAWritableSharedMap` | They take a second result from the function that they call. | |
-| `mount/guard/sweep_test.go` | It was rewritten with the sweeper. The rules for kills and ranges that it tested are gone. The new tests ask for fewer threads, and for no kill unless a write-back is held back. | |
-| `mount/vfs/testdata/lapse-beside-a-load.txt` | It no longer expects the mount's own sweep, which is gone, but that the guard is told of the pages. | |
-| `mount/cutoff_test.go` | It shares a helper with new tests. | |
-| `TestKeptRoomGoesOnlyToWritesThatAskForIt` | It failed the checks at `a252501a`, and 140 runs of 3,000 alone, in code that has not changed. It compared two readings of the free room while a new server primes chunks, each of which is out of the pool meanwhile. It now waits for that, and passed 3,000 runs. | |
-| `cases/run-all`, `cases/on-kernel` | The first leaves out the new cases that boot systemd. The second copies `deploy/` into the guest. | |
-| The simulation's block disks | They have a file's identity, which differs on a bare mount point. | |
+| `TestAnotherUsersLimitOnFilesIsSeen`, `TestStorersAreThoseWithAWritableSharedMap` | They take a second result from the function that they call. | As strict. |
+| `mount/guard/sweep_test.go` | It was rewritten with the sweeper. The rules for kills and ranges that it tested are gone. The new tests ask for fewer threads, and for no kill unless a write-back is held back. | Weaker in three places, which hid two bugs. Tests were then added for unknown locks, the kill for lack of threads, and the cut after a lapse. Nothing tests the exact due time, or that no range is cut after the end. |
+| `mount/vfs/testdata/lapse-beside-a-load.txt` | It no longer expects the mount's own sweep, which is gone, but that the guard is told of the pages. | Weaker by itself: `timesOf`, which links the two halves, has no unit test. |
+| `mount/cutoff_test.go`, `client/delegation/holder_test.go`, `vfs/transcripts_test.go` | They share a helper with new tests, or follow new signatures. | The first is as strict. The others have had no reading since. |
+| `TestKeptRoomGoesOnlyToWritesThatAskForIt` | It failed the checks at `a252501a`, and 140 runs of 3,000 alone, in code that has not changed. It compared two readings of the free room while a new server primes chunks, each of which is out of the pool meanwhile. It now waits for that, and passed 3,000 runs. | As strict. |
+| `cases/run-all`, `cases/on-kernel` | The first leaves out the new cases that boot systemd. The second copies `deploy/` into the guest. | As strict. |
+| The simulation's block disks | They have a file's identity, which differs on a bare mount point. | As strict, but no test of a bare mount point now has a file without one. |
 
 The seed of the crossing moves, and seed 30 of `sets`, each passed 200 runs of 200 after their fixes.

@@ -73,6 +73,8 @@
 - [One lost file that a snapshot had stopped all backups](bug-a-snapshots-lost-file-stopped-all-backups.md)
 - [After the salvage of a set, dead mounts still counted as live](bug-a-salvaged-set-took-dead-mounts-for-live.md)
 - [To delete one snapshot freed the pieces of another that partition 0 had lost](bug-deleting-a-snapshot-freed-a-forgotten-ones-pieces.md)
+- [A repair took an older server's silence for an answer](bug-a-repair-took-an-older-servers-silence-for-an-answer.md)
+- [The off-site copy succeeded with files missing](bug-the-off-site-copy-succeeded-with-files-missing.md)
 
 ## Attempts that failed
 

@@ -88,8 +88,14 @@
 - [Old copies of block disks took the only copies of new files](bug-old-block-disks-took-the-only-copies.md)
 - [Overwritten bytes kept their room](bug-overwritten-bytes-kept-their-room.md)
 - [The scrubber took a huge directory in one slice](bug-the-scrubber-took-a-directory-whole.md)
+- [An exact copy on a bare mount point took the only copies of new files](bug-an-exact-copy-on-a-bare-mount-point-was-trusted.md)
+- [Healing waited for another partition, and then rested ten times as long](bug-healing-waited-for-another-partition.md)
 
 ## Attempts that failed
 
 - [Calls that still say more than they do](open-calls-that-say-more-than-they-do.md)
 - [fallocate takes more than the disks hold](open-fallocate-takes-more-than-the-disks-hold.md)
+
+## Open
+
+- [A disk that is mounted over a server's data hides it](open-a-disk-mounted-over-the-data.md)

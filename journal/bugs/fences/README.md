@@ -53,6 +53,9 @@
 - [A sliver's copy ended a save early](bug-a-sliver-ended-a-save-early.md)
 - [A look vouched for half a file](bug-a-look-vouched-for-half-a-file.md)
 - [A killed mount's empty frame got its final name](bug-a-killed-mounts-empty-frame-got-its-final-name.md)
+- [A held mount ran a program that another node was writing](a-held-mount-ran-a-half-written-program.md)
+- [An automatic restart lifted the hold of a fenced node](a-restart-lifted-the-hold.md)
+- [A fence did the dead node's bookkeeping first](bug-a-fence-did-the-dead-nodes-bookkeeping-first.md)
 
 ## Attempts that failed
 

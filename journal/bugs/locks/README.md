@@ -31,6 +31,7 @@
 - [A shell wrote on after it had lost its lock](bug-a-shell-wrote-on-after-losing-its-lock.md)
 - [Lost locks slowed every other task](bug-lost-locks-slowed-every-other-task.md)
 - [After a rejoin, sendfile showed a lost lock's holder the next one's bytes](bug-sendfile-showed-a-lost-locks-holder-the-next-ones-bytes.md)
+- [A lost lock did not bar a task whose first thread had ended](bug-a-lost-lock-spared-a-task-without-a-first-thread.md)
 
 ## Attempts that failed
 

@@ -62,6 +62,18 @@
 - [syncfs passed over stores to a map](bug-syncfs-passed-over-stores.md)
 - [Waits for the size of a growing file whose pages are in use](bug-waits-for-a-growing-files-size.md)
 - [An `msync` without room dropped earlier writes](bug-an-msync-without-room-dropped-earlier-writes.md)
+- [`umount -f` left old pages for good](an-abort-left-old-pages.md)
+- [Once its mount point had gone, a mount lost synced stores](an-unmounted-place-left-visitors-no-way.md)
+- [A 32-bit program's direct read into a map was lost](bug-a-32-bit-read-into-a-map-was-lost.md)
+- [A cut-off node showed old bytes among many maps](bug-a-cut-off-node-showed-old-maps-among-many.md)
+- [A held mount that was cut off showed old maps](bug-a-held-mount-that-was-cut-off-showed-old-maps.md)
+- [A load waited for an `mmap` that waited for it](bug-a-load-waited-for-an-mmap-that-waited-for-it.md)
+- [What `process_vm_writev` put into a shared map was lost](bug-a-message-into-a-map-was-lost.md)
+- [A paused mount was killed for one dirty page](bug-a-paused-mount-was-killed-for-a-dirty-page.md)
+- [A task whose first thread had ended showed no maps](bug-a-task-without-a-first-thread-showed-no-maps.md)
+- [Delegations did not notice a suspension](bug-delegations-did-not-notice-a-suspension.md)
+- [Guards took a thread for each locked page](bug-guards-took-a-thread-for-each-page.md)
+- [Write-backs that waited for room kept old pages](bug-write-backs-that-waited-for-room-kept-old-pages.md)
 
 ## Attempts that failed
 
@@ -69,3 +81,8 @@
 - [A killed mapper makes no close](open-a-killed-mapper-makes-no-close.md)
 - [Open: without a loop device, syncfs passes over stores to a map](open-syncfs-without-a-loop-device.md)
 - [Open: a read into a map is lost if its caller is not seen](open-reads-into-maps-by-unseen-callers.md)
+
+## Open
+
+- [An on-access scanner stalls recalls](open-a-virus-scanner-stalls-recalls.md)
+- [Idle threads slow a map's write-back](open-idle-threads-slow-a-write-back.md)

@@ -18,6 +18,14 @@
 - [Mount points that lacked nothing passed for disks](bug-refilled-mount-points-passed-for-disks.md)
 - [The unit's mount could not be remounted, and held up logins](units-mount-was-not-remounted.md)
 - [One long read took a mount far past its memory](long-read-keeps-to-the-mounts-memory.md)
+- [A mount was refused the disk cache that its predecessor was giving up](a-mount-was-refused-its-predecessors-disk-cache.md)
+- [A mount that was told to stop left old pages, and lost stores](a-stopped-mount-left-old-pages-and-lost-stores.md)
+- [A sysctl had the kernel abort a mount that waited for a lock](a-sysctl-aborted-a-mount-that-waited.md)
+- [The place of a mount that waited for its servers was a local directory](a-waiting-mounts-place-was-a-local-directory.md)
+- [A fatal signal was taken for an exit](bug-a-signal-was-taken-for-an-exit.md)
+- [An ended mount removed its successor's placeholder](bug-an-ended-mount-removed-its-successors-placeholder.md)
+- [A task that waited in `mmap` took the mount's threads without bound](bug-locked-memory-took-threads-without-bound.md)
+- [The units gave up on a server whose address or disk came late](the-units-gave-up-on-a-late-address-or-disk.md)
 
 ## Attempts that failed
 

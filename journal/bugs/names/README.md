@@ -45,6 +45,12 @@
 - [".." did not follow another node's move](bug-the-parent-did-not-follow-a-move.md)
 - [Two quick renames detached mounts](bug-two-quick-renames-detached-mounts.md)
 - [A user could not make a whiteout](whiteout-needed-root.md)
+- [Another node's rename detached the mounts of a namespace that had no process](a-namespace-without-a-process-lost-its-mounts.md)
+- [A listing gave its own loop's new names for ever](bug-a-listing-gave-its-own-new-names.md)
+- [A long record did not fit its reply, and the mount took that for a refusal](bug-a-long-record-did-not-fit-its-reply.md)
+- [A zombie held up a directory](bug-a-zombie-held-up-a-directory.md)
+- [Crossing moves lost their place in line](bug-crossing-moves-lost-their-place-in-line.md)
+- [".." reached the old parent, and two locks of one directory missed each other](bug-dot-dot-reached-the-old-parent.md)
 
 ## Attempts that failed
 

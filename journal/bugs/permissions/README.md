@@ -23,3 +23,6 @@
 - [Calls waited without bound for lent names](bug-calls-waited-for-lent-names.md)
 - [The kernel judged by an old ACL or mode](bug-the-kernel-judged-by-old-rights.md)
 - [The top directory's new owner could not chmod it](bug-the-top-directorys-new-owner-could-not-chmod-it.md)
+- [A 32-bit program's `access` and `chdir` allowed a squashed root everything](bug-a-32-bit-program-passed-a-squashed-roots-checks.md)
+- [A chmod made a mapped file unopenable](bug-a-chmod-made-a-mapped-file-unopenable.md)
+- [An overlay was judged by its caller's capabilities](bug-an-overlay-was-judged-by-its-callers-capabilities.md)

@@ -31,7 +31,16 @@
 - [Another node overwrote a running program](bug-another-node-overwrote-a-running-program.md)
 - [Recalls and the kernel waited for each other](bug-recalls-and-the-kernel-waited-for-each-other.md)
 - [One long read had parts of two writes of its own mount](one-long-read-sees-one-state-beside-a-local-writer.md)
+- [A recall asked a thread that had ended](bug-a-recall-asked-a-thread-that-had-ended.md)
+- [A `sendfile` went on after its pages were dropped](bug-a-sendfile-went-on-after-its-pages-were-dropped.md)
+- [Any kill dropped the pages of every open input](bug-any-kill-dropped-every-inputs-pages.md)
+- [Each input's recall searched the whole machine](bug-each-inputs-recall-searched-the-machine.md)
+- [Reads of a snapshot lacked the live tree's rules](bug-snapshots-lacked-the-live-trees-rules.md)
 
 ## Attempts that failed
 
 - [Open: a starved reader of pages may get zeros](open-zeros-for-a-starved-reader.md)
+
+## Open
+
+- [Open: a long read beside a truncation can have a length that the file never had](open-a-long-read-beside-a-truncation-can-be-short.md)

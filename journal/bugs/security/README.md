@@ -21,3 +21,4 @@
 - [A revocation that was not saved was confirmed](bug-an-unsaved-revocation-was-confirmed.md)
 - [A restore on standby machines forgot revocations](bug-standby-machines-forgot-revocations.md)
 - [Copies that were started on new machines never heard of later revocations](bug-started-copies-never-heard-of-later-revocations.md)
+- [`paddock slow` showed a user a path in a closed directory](bug-slow-showed-a-private-path.md)

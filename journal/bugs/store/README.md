@@ -48,7 +48,16 @@
 - [Overload stalled every caller, however little it asked](bug-overload-stalled-every-caller.md)
 - [Two pauses of a follower made the next failover take 4 s](bug-pauses-passed-for-overload.md)
 - [Full disks dropped bytes that calls had counted](bug-full-disks-dropped-counted-bytes.md)
+- [A fixed set that booted late joined another for good](bug-a-late-set-joined-another.md)
+- [A leader went on answering after replicas were seen to differ](bug-a-leader-answered-from-a-disputed-state.md)
+- [A rollback was believed after one answer, and for good](bug-a-rollback-was-believed-after-one-answer.md)
+- [A server's health was one bit](bug-health-was-one-bit.md)
 
 ## Attempts that failed
 
 - [Old disks that are still believed](open-old-disks-that-are-still-believed.md)
+
+## Open
+
+- [Without sets, the rebuild of a lost server fills the others](open-a-rebuild-fills-the-other-servers.md)
+- [Quotas lapse in a sound set while another is down](open-quotas-lapse-while-another-set-is-down.md)

@@ -35,3 +35,10 @@
 - [Two more ways showed a private trash](bug-two-more-ways-showed-a-private-trash.md)
 - [A later delete hid an emptying](bug-a-later-delete-hid-an-emptying.md)
 - [A short outage expired the trash](bug-a-short-outage-expired-the-trash.md)
+- [An absent set kept a trash policy from a sound tree](bug-an-absent-set-kept-a-policy-from-a-sound-tree.md)
+- [Two walks of the trash missed a directory that was renamed](bug-walks-missed-a-renamed-directory.md)
+
+## Open
+
+- [`snapshot exclude` misses a directory that is renamed meanwhile](open-exclude-misses-a-renamed-directory.md)
+- [The trash's expiry costs the square of the partitions](open-expiry-costs-the-square-of-the-partitions.md)

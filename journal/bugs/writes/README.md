@@ -63,6 +63,23 @@
 - [Holes that were exact to the byte made ordinary tools zero or miscopy data](bug-holes-finer-than-a-block-misled-tools.md)
 - [A million open files stopped all freeing](bug-many-open-files-stopped-all-freeing.md)
 - [Disks that all went back by a few seconds were believed](bug-notes-were-five-seconds-behind.md)
+- [A change that replaced nothing excused a loss](bug-a-change-that-replaced-nothing-excused-a-loss.md)
+- [A copy that an outage refused did not fail its target](bug-a-copy-that-an-outage-refused-failed-nothing.md)
+- [A debugger's interrupt was taken for a kill](bug-a-debuggers-interrupt-was-taken-for-a-kill.md)
+- [The close of an io_uring direct descriptor published nothing](bug-a-direct-descriptors-close-published-nothing.md)
+- [A doubtful write took finished ones with it](bug-a-doubtful-write-took-finished-ones-with-it.md)
+- [A fence silenced a failed write that followed a sync](bug-a-fence-silenced-a-write-that-followed-a-sync.md)
+- [A join of extents moved the mtime](bug-a-join-of-extents-moved-the-mtime.md)
+- [A killed copy was published in part](bug-a-killed-copy-was-published-in-part.md)
+- [A file that had been mended as the manual says was still refused](bug-a-mended-file-was-still-refused.md)
+- [A move between two binds copied half a file into place](bug-a-move-between-two-binds-copied-half-a-file.md)
+- [A move that the kernel forbade copied half a file into place](bug-a-move-that-the-kernel-forbade-copied-half-a-file.md)
+- [A rerun in place never mended a dead writer's file](bug-a-rerun-in-place-never-mended-a-dead-writers-file.md)
+- [A rest that could not be read was taken for the end of its call](bug-a-rest-that-could-not-be-read-ended-its-call.md)
+- [A rewritten header excused a body whose writes had all failed](bug-a-rewritten-header-excused-a-refused-body.md)
+- [One stored byte excused the lost bytes of its whole page](bug-a-stored-byte-excused-its-whole-page.md)
+- [A write that an outage refused did not fail its file](bug-a-write-that-an-outage-refused-failed-nothing.md)
+- [An error had an incomplete file copied into place](bug-an-error-had-an-incomplete-file-copied.md)
 
 ## Attempts that failed
 
