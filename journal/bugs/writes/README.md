@@ -70,7 +70,6 @@
 - [A doubtful write took finished ones with it](bug-a-doubtful-write-took-finished-ones-with-it.md)
 - [A fence silenced a failed write that followed a sync](bug-a-fence-silenced-a-write-that-followed-a-sync.md)
 - [A join of extents moved the mtime](bug-a-join-of-extents-moved-the-mtime.md)
-- [A killed copy was published in part](bug-a-killed-copy-was-published-in-part.md)
 - [A file that had been mended as the manual says was still refused](bug-a-mended-file-was-still-refused.md)
 - [A move between two binds copied half a file into place](bug-a-move-between-two-binds-copied-half-a-file.md)
 - [A move that the kernel forbade copied half a file into place](bug-a-move-that-the-kernel-forbade-copied-half-a-file.md)
@@ -80,8 +79,17 @@
 - [One stored byte excused the lost bytes of its whole page](bug-a-stored-byte-excused-its-whole-page.md)
 - [A write that an outage refused did not fail its file](bug-a-write-that-an-outage-refused-failed-nothing.md)
 - [An error had an incomplete file copied into place](bug-an-error-had-an-incomplete-file-copied.md)
+- [A torn draft outlived its task](bug-a-torn-draft-outlived-its-task.md)
 
 ## Attempts that failed
 
 - [Open: long writes whose call the mount cannot read](open-long-writes-by-unseen-callers.md)
 - [A write landed inside a dying writer's call](open-a-write-lands-inside-a-dying-writers-call.md)
+
+## Open
+
+- [A killed copy is published in part](open-a-killed-copy-is-published-in-part.md)
+- [A rerun through a map never mends a file that a dead node wrote in place](open-a-rerun-through-a-map-mends-nothing.md)
+- [While a mount ends, another node renames its half file over a good one](open-an-ending-mounts-half-file-is-renamed.md)
+- [An earlier `fallocate` excuses a write that a cut link refused](open-fallocate-excuses-a-refused-write.md)
+- [Three edges of writes through a ring](open-three-edges-of-writes-through-a-ring.md)
