@@ -93,3 +93,4 @@
 - [While a mount ends, another node renames its half file over a good one](open-an-ending-mounts-half-file-is-renamed.md)
 - [An earlier `fallocate` excuses a write that a cut link refused](open-fallocate-excuses-a-refused-write.md)
 - [Three edges of writes through a ring](open-three-edges-of-writes-through-a-ring.md)
+- [A rename overtakes the report of a loss](open-a-rename-overtakes-the-report-of-a-loss.md)
