@@ -1,6 +1,13 @@
 # What the fixes since `b081fdbd` cost
 
-The format and the protocol stay at 6, and the level rises to 2. The fixes were not timed one by one, so these are counts.
+The format and the protocol stay at 6, and the level rises to 2. The main job was timed in turn on one quiet machine with 32 cores, after a warm-up, with `SYSTEMS=Paddock LOADS=render ROUNDS=1 compare/run`:
+
+| | `b081fdbd` | `6ebba04c` | Ratio of medians |
+|---|---|---|---|
+| Main job, files/s | 1,723, 1,854, 2,100, 2,043 | 1,782, 1,972, 1,942, 2,009 | 1.00 |
+| Stolen processor time, s | 44, 23, 0, 4 | 31, 7, 4, 4 | |
+
+The difference is within the range of `b081fdbd`. The runs from which little time was stolen suggest a cost of about 5%. The fixes were not timed one by one, so the rest are counts.
 
 | Fix | Cost |
 |---|---|

@@ -149,3 +149,17 @@ These runs could not be judged:
 | 7401 | The recorder still asked for mounts without root's powers, which are now refused. We stopped it. |
 | 7405 | The machine ran out of process numbers. That ended five mounts and the recorder's faults, and left a server cut off. Its 52,906 calls show no loss. |
 | 7412 | The machine's disk was so busy that the load began before its directories had been made. The checker took 5,467 `ENOENT`s from that for wrong answers. The recorder now gives up instead. |
+
+## Runs on `f20b9f29`
+
+Sixteen seeds ran two at a time on three cores, without power cuts, rotten data or mixed versions. The verdicts are model-labelled.
+
+| Seeds | Verdict |
+|---|---|
+| 97001, 97003, 97006 to 97009, 97011, 97013, 97015, 97016 | They hold. |
+| 97005, 97012 | **Each lost two files**, as `writes/ending-mount-lets-no-half-file-be-renamed` does. |
+| 97002, 97004 | Three calls gave `EIO`: two after a mapper's death or fence, and one from the guard after a pause. |
+| 97014 | A punch of a fragmented file gave `EIO` with 3 s of patience, and another change of one took 18 s. This was not traced. |
+| 97017 | A walk of a snapshot took 26 s. This was not traced. |
+
+Two leads have no case yet. After an `fsync`, a `sendfile` or `copy_file_range` from another file failed in an outage, and the target still counted as complete (three runs). A writer that reopened a file right after its close seemed to get an intent without a bound, so that overwriting the whole file did not mend it (one run).
