@@ -87,7 +87,7 @@ func (w *Witness) OwnMark() Mark {
 // hearOutsider is hear for an outsider's answer.
 func (p *Panel) hearOutsider(addr string, said *testimony) {
 	p.known.absorb(&statement{Testimony: testimony{Founding: said.Founding, Incarnation: said.Incarnation, Marks: map[string]uint64{p.name: said.Marks[p.name]}}})
-	p.remembers[addr] = said.Marks[p.name] > 0
+	p.remembers[addr] = said.Overheard[p.name].Count > 0
 }
 
 // An OtherSet has the outsiders among a partition's servers, and how many of them it needs for a majority.

@@ -42,7 +42,7 @@ type Panel struct {
 	rivals map[string]bool
 	// outlived has the witnesses whose processes have run since this server last did.
 	outlived map[string]bool
-	// remembers has the outsiders that have a mark of this server.
+	// remembers has the outsiders that have heard this server themselves. An empty one may have a mark by hearsay, from the very disk that is judged.
 	remembers map[string]bool
 	missing   atomic.Pointer[[]string]
 	// Peers are the addresses of the metadata servers that have seats. They may change
