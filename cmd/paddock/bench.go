@@ -37,6 +37,7 @@ its own --copy, and --json. Then give the files to "paddock bench merge".`,
 		newTreesCommand(),
 		newFramesCommand(),
 		newAloneCommand(),
+		newCallsCommand(),
 		newPopulateCommand(),
 		newMergeCommand(),
 		newCompareCommand(),
@@ -53,6 +54,12 @@ func newRenderCommand() *cobra.Command {
 	command.Flags().Var((*byteCount)(&l.TextureBytes), "textures", "the `SIZE` of all the textures (default 1GiB, or less if the run is short or has little room)")
 	command.Flags().StringVar(&l.Listen, "listen", "", "check the files of the copy that calls this `HOST:PORT`; it has no authentication")
 	command.Flags().StringVar(&l.Checker, "checker", "", "have the copy that listens at this `HOST:PORT` do half of the reading back")
+	l.Shape = new(bench.MainShape)
+	command.Flags().IntVar(&l.Shape.BusiestPercent, "busiest", l.Shape.BusiestPercent, "the `PERCENT` of tasks that write to the busiest directory")
+	command.Flags().IntVar(&l.Shape.ListPercent, "list", l.Shape.ListPercent, "the `PERCENT` of tasks that list their directory")
+	command.Flags().IntVar(&l.Shape.Inputs, "inputs", l.Shape.Inputs, "make `N` calls on shared inputs for each file")
+	command.Flags().Int64Var(&l.Shape.MostBytes, "most-bytes", 0, "cut larger files down to `N` bytes")
+	command.Flags().StringVar(&l.Tail, "tail", "", "say in this `FILE` where the waits of each length went")
 	return command
 }
 
@@ -168,6 +175,7 @@ func (l *load) addPaceFlags(command *cobra.Command, warmup time.Duration) {
 
 func (l *load) addOutputFlags(command *cobra.Command) {
 	command.Flags().IntVar(&l.CheckEvery, "check-every", l.CheckEvery, "read one file in `N` back at once through another mount")
+	command.Flags().StringVar(&l.BusiestDir, "busiest-dir", "", "use this `DIRECTORY`, below the mount points, as the busiest")
 	command.Flags().BoolVar(&l.Audit, "audit", false, "at the end, read back every file that was not deleted")
 }
 

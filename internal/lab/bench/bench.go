@@ -35,6 +35,12 @@ type Config struct {
 	Keep time.Duration
 	// TextureBytes is the size of all of Render's textures. Zero fits them to the run.
 	TextureBytes uint64
+	// Shape, if set, replaces MainShape in Render.
+	Shape *Shape
+	// BusiestDir, if set, is a directory that exists, and takes the place of the busiest.
+	BusiestDir string
+	// Tail, if set, is a file in which Render says where the waits of each length went.
+	Tail string
 	// CheckEvery says that one file in so many is read back at once through another mount.
 	CheckEvery int
 	// Audit reads back all output that is left at the end. Leave does not remove it.

@@ -23,10 +23,11 @@ type book struct {
 
 	mu     sync.Mutex
 	result Result
+	bands  map[band]*Split
 }
 
 func newBook(load, unit string, c Config) *book {
-	b := &book{duration: c.Duration, opened: make(chan struct{})}
+	b := &book{duration: c.Duration, opened: make(chan struct{}), bands: map[band]*Split{}}
 	b.result = Result{Load: load, Seed: c.Seed, Start: c.Start, Copies: c.Copies, Merged: []int{c.Copy},
 		Threads: len(c.Mounts) * c.Writers, Offered: c.Rate, Tally: Tally{Unit: unit, Seconds: c.Duration.Seconds()}}
 	if len(c.Victims) > 0 {
@@ -128,7 +129,7 @@ func (b *book) unit(mount int, due, began time.Time, bytes int64, err error) {
 }
 
 // split enters where the wait of a survivor's small file went.
-func (b *book) split(mount int, watch *stopwatch) {
+func (b *book) split(mount int, watch *stopwatch, kind string) {
 	var waited time.Duration
 	for _, took := range watch.laps {
 		waited += took
@@ -139,6 +140,11 @@ func (b *book) split(mount int, watch *stopwatch) {
 		return
 	}
 	b.result.Split.observe(watch)
+	band := bandOf(waited, kind)
+	if b.bands[band] == nil {
+		b.bands[band] = &Split{}
+	}
+	b.bands[band].observe(watch)
 	if waited > lateAfter {
 		b.result.LateSplit.observe(watch)
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -18,6 +19,9 @@ func HotDir(ctx context.Context, c Config, directories int, fileBytes int64) (*R
 		return nil, errors.New("--directories must be positive, and --bytes not negative")
 	}
 	t := newTree(r.sharedRandom(), r.root, 0, directories)
+	if t.outputs[0] = cmp.Or(r.BusiestDir, t.outputs[0]); directories == 1 && r.BusiestDir != "" {
+		clear(t.levels[:]) // nothing else is used
+	}
 	return r.publish(ctx, t, func(p *publisher) job { return creator{p, fileBytes} })
 }
 

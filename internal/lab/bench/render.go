@@ -1,8 +1,11 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
+	"path"
 	"sync"
 	"syscall"
 	"time"
@@ -24,10 +27,22 @@ func Render(ctx context.Context, c Config) (*Result, error) {
 		return nil, err
 	}
 	random := r.sharedRandom()
-	t := newTree(random, r.root, inputFiles, outputDirs)
-	textures, err := r.addTextures(random, t)
-	if err != nil {
-		return nil, err
+	inputs, outputs, textures := inputFiles, outputDirs, &textures{}
+	if r.shape().Inputs == 0 {
+		inputs = 0
+	}
+	if r.shape().BusiestPercent == 100 {
+		outputs = 2
+	}
+	t := newTree(random, r.root, inputs, outputs)
+	t.outputs[0] = cmp.Or(r.BusiestDir, t.outputs[0])
+	if inputs == 0 && r.shape().BusiestPercent == 100 && r.BusiestDir != "" {
+		clear(t.levels[:]) // nothing else is used
+	}
+	if inputs > 0 {
+		if textures, err = r.addTextures(random, t); err != nil {
+			return nil, err
+		}
 	}
 	s := &scene{inputs: t.inputs, grows: true}
 	part, err := r.meetPeers(ctx, s)
@@ -38,12 +53,19 @@ func Render(ctx context.Context, c Config) (*Result, error) {
 	defer r.part()
 	threads := len(r.Mounts) * r.Writers
 	replacer := r.newWorker(r.survivors[0], threads)
-	beside := []func(context.Context){func(ctx context.Context) { s.keepReplacing(ctx, replacer, inputReplaceInterval) }}
+	var beside []func(context.Context)
+	if inputs > 0 {
+		beside = append(beside, func(ctx context.Context) { s.keepReplacing(ctx, replacer, inputReplaceInterval) })
+	}
 	for i, victim := range r.Victims {
 		survivor := newPublisher(r.newWorker(r.survivors[i%len(r.survivors)], threads+1+i), t.outputs)
 		beside = append(beside, func(ctx context.Context) { survivor.keepRerunning(ctx, victim) })
 	}
-	return r.publish(ctx, t, func(p *publisher) job { return newRenderer(p, s, textures) }, beside...)
+	result, err := r.publish(ctx, t, func(p *publisher) job { return newRenderer(p, s, textures) }, beside...)
+	if r.Tail != "" {
+		err = errors.Join(err, r.book.writeBands(r.Tail))
+	}
+	return result, err
 }
 
 // A renderer is the job of Render.
@@ -55,6 +77,8 @@ type renderer struct {
 	task                            task
 	// doubted has the paths on which a call has failed. A listing may have them or not.
 	doubted map[string]bool
+	// kind says where the present file goes, and what came before it.
+	kind string
 }
 
 func newRenderer(p *publisher, s *scene, t *textures) *renderer {
@@ -69,14 +93,17 @@ func (r *renderer) work(due time.Time) (int64, error) {
 	r.watch.lap(queueing)
 	size, err := r.render()
 	if size <= smallBytes && err == nil {
-		r.book.split(r.mount, &r.watch)
+		r.book.split(r.mount, &r.watch, r.kind)
 	}
 	return size, err
 }
 
 func (r *renderer) render() (int64, error) {
 	size := outputSize(r.random)
-	for range inputCallsPerFile {
+	if most := r.shape().MostBytes; most > 0 {
+		size = min(size, most)
+	}
+	for range r.shape().Inputs {
 		if err := r.consult(); err != nil {
 			return size, err
 		}
@@ -85,6 +112,7 @@ func (r *renderer) render() (int64, error) {
 	renamed := r.random.IntN(100) < renamePercent
 	if len(r.standing) > 0 && r.random.IntN(100) < replacePercent {
 		if old := r.standing[r.random.IntN(len(r.standing))]; !old.doubtful {
+			r.kind = r.kindOf(path.Dir(old.path))
 			return size, r.fill(old, size, syscall.O_TRUNC, renamed)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"strings"
 	"syscall"
 	"time"
@@ -42,22 +43,35 @@ func (r *renderer) outputDir() (*directory, error) {
 	}
 	r.task.filesLeft--
 	dir := r.task.dir
+	r.kind = r.kindOf(dir.path)
 	if _, err := r.Mounts[r.mount].Size(dir.path); err != nil {
 		return nil, blame("stat", dir.path, err)
 	}
-	if r.task.filesLeft == 0 && r.random.IntN(100) < listPercent {
+	if r.task.filesLeft == 0 && r.random.IntN(100) < r.shape().ListPercent {
+		r.kind += ", listed"
 		return dir, r.list(dir.path)
 	}
 	return dir, nil
 }
 
+func (r *renderer) kindOf(dir string) string {
+	switch {
+	case dir == r.dirs[0]:
+		return "busiest"
+	case strings.Contains(path.Base(dir), "_"):
+		return "own"
+	}
+	return "shared"
+}
+
 // makeDir picks a task's directory and calls mkdir, as a task does whether or not another has made it.
 func (r *renderer) makeDir() (*directory, error) {
 	shared := r.dirs[1+r.busyDir.Uint64()]
+	busiest := r.shape().BusiestPercent
 	switch draw := r.random.IntN(100); {
-	case draw < busiestDirPercent:
+	case draw < busiest:
 		shared = r.dirs[0]
-	case draw < busiestDirPercent+ownDirPercent:
+	case draw < busiest+(100-busiest)*ownDirPercent/(100-busiestDirPercent):
 		return r.makeOwnDir(fmt.Sprintf("%s_%x_%x", shared, r.id, r.random.Uint64()))
 	}
 	err := r.Mounts[r.mount].Mkdir(shared)

@@ -106,7 +106,7 @@ func (r *run) plant(ctx context.Context, t *tree) error {
 	began := time.Now()
 	for depth, level := range t.levels {
 		err := r.share(ctx, len(level), func(_ *worker, m Mount, i int) error { return blame("mkdir", level[i], m.Mkdir(level[i])) })
-		if err == nil && depth == 0 && r.Crew != nil {
+		if err == nil && depth == 0 && len(level) > 0 && r.Crew != nil {
 			err = blame("share", r.root, r.Crew.admit(path.Join(r.Mounts[r.survivors[0]].Name(), r.root)))
 		}
 		if err != nil {
