@@ -304,7 +304,8 @@ func (m *mounter) join(ctx context.Context) (_ *client.Client, err error) {
 	}
 	c, err := client.Start(ctx, client.Config{
 		Name: m.name, Meta: m.config.MetaAddrs(), Network: m.network, Patience: m.patience, BufferBytes: int64(m.memory) / bufferShare,
-		NoCache: m.noCache, Resume: m.onFence == resume, Succeeds: last, OnEpoch: m.note.SetEpoch, Log: m.log, Metrics: m.metrics,
+		NoCache: m.noCache, Resume: m.onFence == resume, Succeeds: last, OnEpoch: m.note.SetEpoch, Notes: mount.NotesOfLosses(m.note, m.log),
+		Log: m.log, Metrics: m.metrics,
 	})
 	switch {
 	case errors.Is(err, paddock.ErrOffline):

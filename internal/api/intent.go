@@ -23,4 +23,6 @@ type SetIntentRequest struct {
 	Loss *schema.Intent
 	// Within, unless it is 0, promises that no write will pass that offset before the next such request. Level 1 ignores it, so the writes may then be anywhere.
 	Within uint64
+	// Late says that the Loss is of an earlier epoch, whose fence found no intent. Level 1 ignores it, and counts the loss only if the file has not changed.
+	Late bool
 }

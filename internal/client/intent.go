@@ -10,7 +10,6 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A mount that dies cannot say which files lost writes. So it keeps one rule:
@@ -268,7 +267,7 @@ func (d *draft) dropIntentIfDue() (dropping bool) {
 // Only the first report is sure to come before any intent of a later draft.
 func (d *draft) reportLoss(first, heard bool) {
 	request := api.SetIntentRequest{Loss: d.loss.asIntent(heard), Writing: first}
-	d.report(func(ctx context.Context) error { return d.sendMissing(ctx, d.life, request) })
+	d.reportLost(func(ctx context.Context) error { return d.sendMissing(ctx, d.life, request) })
 }
 
 // LeaveIncomplete marks the file so, though it drops nothing and fails nobody. It must come before Release.
@@ -281,7 +280,7 @@ func (h *Handle) LeaveIncomplete() {
 	send := func(ctx context.Context) error {
 		return d.sendIntent(ctx, api.SetIntentRequest{Loss: mark, Writing: true})
 	}
-	d.report(send)
+	d.reportLost(send)
 	if len(d.pieces) > 0 { // their publication is no later write, so the mark must follow it
 		d.report(func(ctx context.Context) error {
 			if d.flush(ctx) != nil {
@@ -291,56 +290,4 @@ func (h *Handle) LeaveIncomplete() {
 		})
 	}
 	d.report(func(context.Context) error { end(); return nil })
-}
-
-// report makes a call in the background, after the draft's earlier ones, until it has an answer or the epoch has ended. It needs file.mu.
-func (d *draft) report(call func(context.Context) error) { d.reportUnder(d.life, call) }
-
-func (d *draft) reportUnder(under *life, call func(context.Context) error) {
-	c, ctx := d.file.client, under.lease.Context()
-	if ctx.Err() != nil {
-		return
-	}
-	earlier, answered := d.intent.reported, make(chan struct{})
-	d.intent.reported = answered
-	c.reports.Store(answered, d.file.inode)
-	c.spawn(func() {
-		defer c.reports.Delete(answered)
-		defer close(answered)
-		if earlier != nil {
-			<-earlier
-		}
-		for paddock.Transient(call(ctx)) && wait.For(ctx, reportPatience) {
-		}
-	})
-}
-
-// awaitReport gives the servers a moment to hear what the draft has reported, since the caller's next step may be on another node.
-func (d *draft) awaitReport(ctx context.Context) {
-	d.file.mu.Lock()
-	answered := d.intent.reported
-	d.file.mu.Unlock()
-	if answered == nil {
-		return
-	}
-	select {
-	case <-answered:
-	case <-time.After(reportPatience):
-	case <-ctx.Done():
-	}
-}
-
-// awaitReports waits for those that are under way for the file, or for every file if that is 0.
-func (c *Client) awaitReports(ctx context.Context, inode paddock.Inode) error {
-	for answered, its := range c.reports.Range {
-		if inode != 0 && its != inode {
-			continue
-		}
-		select {
-		case <-answered.(chan struct{}):
-		case <-ctx.Done():
-			return gaveUp(ctx)
-		}
-	}
-	return nil
 }

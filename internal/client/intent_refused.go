@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -12,8 +14,23 @@ import (
 
 // A program may ignore the error of a write, and go on. So the file lacks the bytes of each write that an outage, a loss or a fence has refused.
 //
-// After a sync the servers have no intent for a fence to break, and a fenced epoch reports nothing. So the mount's next epoch does.
-// That report counts only if the file still has the version that the draft left: a later one may be a rerun's.
+// After a sync the servers have no intent for a fence to break, and a fenced epoch reports nothing. So the mount's next epoch does,
+// which may be a new process's. A later version than the draft left may be a rerun's, so that report then counts only for bytes that are still unwritten.
+
+// LossNotes keep the losses of which a fence would not tell the servers, for the mount's next process.
+type LossNotes interface {
+	// Keep returns once the end of the process cannot lose the note.
+	Keep(Unreported) (remove func())
+	// Left yields the notes of earlier processes, each with the function that removes it.
+	Left() iter.Seq2[Unreported, func()]
+}
+
+// Unreported is such a loss. Its fields are as in schema.Intent.
+type Unreported struct {
+	Inode   paddock.Inode
+	Version uint64
+	Missing []schema.Span
+}
 
 // RefuseWrite takes the error of a part that may not have reached WritePart.
 func (h *Handle) RefuseWrite(ctx context.Context, part *Part, cause error) {
@@ -24,16 +41,9 @@ func (h *Handle) RefuseWrite(ctx context.Context, part *Part, cause error) {
 }
 
 // RefuseCopy is for a copy to the file that has failed at its source, and so has brought no part.
-func (c *Client) RefuseCopy(ctx context.Context, target paddock.Inode, span schema.Span, cause error) {
-	f := c.files.find(target)
-	if f == nil {
-		return
-	}
-	f.mu.Lock()
-	d := f.draft
-	f.mu.Unlock()
-	if d != nil && d.noteMissing(ctx, cause, func() schema.Span { return span }) {
-		d.awaitWithdrawal()
+func (h *Handle) RefuseCopy(ctx context.Context, span schema.Span, cause error) {
+	if h.draft != nil && h.draft.noteMissing(ctx, cause, func() schema.Span { return span }) {
+		h.draft.awaitWithdrawal()
 	}
 }
 
@@ -126,13 +136,13 @@ func (d *draft) widenLoss(span schema.Span) {
 	}
 	d.intent.queuedUnder = d.life
 	request := api.SetIntentRequest{Loss: l.asIntent(d.file.client.losses.isTold(l)), Writing: true}
-	d.report(func(ctx context.Context) error {
+	d.reportLost(func(ctx context.Context) error {
 		d.file.mu.Lock()
 		d.intent.queuedUnder = nil
 		emptied := d.file.attr.EmptiedAt > l.version // so the epoch's intent may be a later draft's
 		d.file.mu.Unlock()
 		if emptied {
-			d.file.client.unreported.Delete(d)
+			d.file.client.noteReported(d)
 			return nil
 		}
 		return d.sendMissing(ctx, d.life, request)
@@ -145,8 +155,31 @@ func (d *draft) oweReport() {
 	if spans := d.missing(); len(spans) > 0 {
 		reach = spans[len(spans)-1].To
 	}
-	if !d.intent.covers(reach) && d.intent.leftAt != nil {
-		d.file.client.unreported.Store(d, nil)
+	if d.intent.covers(reach) || d.intent.leftAt == nil {
+		return
+	}
+	c, remove := d.file.client, func() {}
+	if c.config.Notes != nil {
+		remove = c.config.Notes.Keep(Unreported{d.file.inode, *d.intent.leftAt, d.missing()})
+	}
+	if earlier, had := c.unreported.Swap(d, remove); had {
+		earlier.(func())()
+	}
+}
+
+func (c *Client) noteReported(key any) {
+	if remove, had := c.unreported.LoadAndDelete(key); had {
+		remove.(func())()
+	}
+}
+
+// isAnswer reports whether the servers have judged a report.
+func isAnswer(err error) bool { return !paddock.Transient(err) && !errors.Is(err, paddock.ErrFenced) }
+
+// noteVersion is for one that the mount has just learnt of. It needs file.mu.
+func (d *draft) noteVersion(version uint64) {
+	if d.life.lease.Left() > 0 {
+		d.intent.leftAt = &version
 	}
 }
 
@@ -160,8 +193,8 @@ func (d *draft) sendMissing(ctx context.Context, under *life, request api.SetInt
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
 	setsMissing := request.Writing || under != d.life // a revision keeps what the servers have
-	if setsMissing && !paddock.Transient(err) && !errors.Is(err, paddock.ErrFenced) && slices.Equal(loss.Missing, d.missing()) {
-		d.file.client.unreported.Delete(d)
+	if setsMissing && isAnswer(err) && slices.Equal(loss.Missing, d.missing()) {
+		d.file.client.noteReported(d)
 	}
 	return err
 }
@@ -174,18 +207,57 @@ func (d *draft) reportLate(under *life) {
 		return
 	}
 	d.intent.queuedUnder = under
-	loss := &schema.Intent{Number: d.file.client.losses.number(), Version: *d.intent.leftAt, State: schema.Unfinished}
-	d.reportUnder(under, func(ctx context.Context) error {
+	request := d.file.client.lateReport(Unreported{Inode: d.file.inode, Version: *d.intent.leftAt})
+	d.reportUnder(under, time.Now(), func(ctx context.Context) error {
 		d.file.mu.Lock()
 		d.intent.queuedUnder = nil
 		d.file.mu.Unlock()
-		return d.sendMissing(ctx, under, api.SetIntentRequest{Loss: loss})
+		return d.sendMissing(ctx, under, request)
+	})
+}
+
+func (c *Client) lateReport(u Unreported) api.SetIntentRequest {
+	return api.SetIntentRequest{Inode: u.Inode, Late: true, Loss: &schema.Intent{Number: c.losses.number(), Version: u.Version, State: schema.Unfinished, Missing: u.Missing}}
+}
+
+// inheritLosses has those of the mount's earlier processes reported, by its first life that is not held.
+func (c *Client) inheritLosses(ctx context.Context, first *life) {
+	if c.config.Notes == nil {
+		return
+	}
+	for loss, remove := range c.config.Notes.Left() {
+		c.unreported.Store(&loss, remove)
+	}
+	c.reportEarlierLives(first)
+	c.awaitLateReports(ctx)
+}
+
+func (c *Client) reportInherited(under *life, loss *Unreported) {
+	request := c.lateReport(*loss)
+	c.send(under, report{loss.Inode, time.Now()}, nil, func(ctx context.Context) error {
+		_, err := changeUnder(ctx, c, under, Caller{}, loss.Inode.Partition(), api.SetIntent, new(request))
+		if isAnswer(err) {
+			c.noteReported(loss)
+		}
+		return err
 	})
 }
 
 // reportEarlierLives must come before the life lets any change in.
 func (c *Client) reportEarlierLives(next *life) {
-	for d := range c.unreported.Range {
-		d.(*draft).reportLate(next)
+	for key := range c.unreported.Range {
+		switch key := key.(type) {
+		case *draft:
+			key.reportLate(next)
+		case *Unreported:
+			c.reportInherited(next, key)
+		}
 	}
+}
+
+// awaitLateReports gives them a moment, since the caller's next step may be on another node.
+func (c *Client) awaitLateReports(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, reportPatience)
+	defer cancel()
+	_ = c.awaitReports(ctx, 0)
 }

@@ -83,11 +83,64 @@ func TestTheNextEpochReportsAWriteThatWasRefusedAfterASync(t *testing.T) {
 	}
 }
 
+func TestOnlyAChangeThatMayBeARerunExcusesAWriteThatWasRefusedAfterASync(t *testing.T) {
+	ownAllocation := func(b bench, h *client.Handle) { b.Must(h.Allocate(b.Context(), root, 0, 0, 12)) }
+	there := func(change laterChange) func(bench, *client.Handle) {
+		return func(b bench, _ *client.Handle) { change(b) }
+	}
+	for name, test := range map[string]struct {
+		synced        string
+		before, after func(bench, *client.Handle)
+		want          bool
+	}{
+		"its own allocation":             {synced: "head", before: ownAllocation},
+		"the same over old bytes":        {synced: "head----", before: ownAllocation},
+		"another node's tile":            {synced: "head", before: there(overwrite(8, "tile"))},
+		"a tile after the fence":         {synced: "head", after: there(overwrite(8, "tile"))},
+		"a new header":                   {synced: "head", after: there(overwrite(0, "HEAD"))},
+		"a rerun that stops short":       {synced: "head", after: there(overwrite(0, "headbod"))},
+		"a rerun in place":               {synced: "head", after: there(overwrite(0, "headbody")), want: true},
+		"a shorter rerun after emptying": {synced: "head", after: there(func(b bench) { truncate(0)(b); overwrite(0, "new")(b) }), want: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runHolding(t, func(b bench) {
+				ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+				b.Must(errors.Join(b.Mounts[1].WriteFile("current", []byte("old")), h.WriteAt(ctx, []byte(test.synced), 0), h.Sync(ctx)))
+				if test.before != nil {
+					test.before(b, h)
+				}
+				epoch, mend := b.client.Epoch(), b.Net.Isolate("mount1")
+				b.expectErrno("the write", h.WriteAt(ctx, []byte("body"), 4), syscall.EIO)
+				if b.Must(b.Fence(epoch)); test.after != nil {
+					test.after(b, h)
+				}
+				mend()
+				b.Await("the hold", time.Minute, b.client.Held)
+				if b.Must(b.client.Rejoin(ctx)); b.replacesWithRetries() != test.want {
+					t.Errorf("whether the file replaced another is not %v", test.want)
+				}
+			})
+		})
+	}
+}
+
+func TestACopyThatFailsAtItsSourceAfterAFenceFailsItsTarget(t *testing.T) {
+	runHolding(t, func(b bench) {
+		ctx, h := b.Context(), b.create("f", os.O_WRONLY)
+		b.Must(errors.Join(b.Mounts[1].WriteFile("current", []byte("old")), h.WriteAt(ctx, []byte("head"), 0), h.Sync(ctx), b.Fence(b.client.Epoch())))
+		b.Await("the hold", time.Minute, b.client.Held)
+		h.RefuseCopy(ctx, schema.Span{From: 4, To: 8}, paddock.ErrUnavailable)
+		if b.Must(b.client.Rejoin(ctx)); b.replacesWithRetries() {
+			t.Error("the file replaced another")
+		}
+	})
+}
+
 func TestACopyThatFailsAtItsSourceInAnOutageFailsItsTarget(t *testing.T) {
 	run(t, func(b bench) {
 		ctx, h := b.Context(), b.create("f", os.O_WRONLY)
 		b.Must(errors.Join(b.Mounts[1].WriteFile("current", []byte("old")), h.WriteAt(ctx, []byte("head"), 0), h.Sync(ctx)))
-		b.client.RefuseCopy(ctx, h.Inode(), schema.Span{From: 4, To: 8}, paddock.ErrUnavailable)
+		h.RefuseCopy(ctx, schema.Span{From: 4, To: 8}, paddock.ErrUnavailable)
 		b.expectErrno("the close", h.Close(ctx), syscall.EIO)
 		if b.replacesWithRetries() {
 			t.Fatal("the file replaced another")

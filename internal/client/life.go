@@ -76,7 +76,7 @@ func (l *life) ended() error { return context.Cause(l.lease.Context()) }
 func (c *Client) join(ctx context.Context, request lease.Request) (*life, error) {
 	holders := new(atomic.Int64)
 	request.Name, request.Purpose, request.Log = c.config.Name, schema.ForMount, c.config.Log
-	request.Open, request.Unsure, request.LearnOwner = c.files.report, c.files.unsure, c.learnOwner
+	request.Open, request.Unsure, request.Vouch, request.LearnOwner = c.reportOpen, c.unsure, c.vouch, c.learnOwner
 	request.HoldsLocks = func() bool { return holders.Load() > 0 }
 	l, err := lease.Take(ctx, c.router, request)
 	if err != nil {
@@ -338,9 +338,7 @@ func (c *Client) follow(ctx context.Context, ended *life, o order) (*life, error
 	c.reportEarlierLives(next)
 	next.lease.Announce()
 	next.lease.AwaitAnnouncement(ctx)
-	reporting, cancel := context.WithTimeout(ctx, reportPatience)
-	defer cancel()
-	_ = c.awaitReports(reporting, 0) // the caller's next step may be on another node
+	c.awaitLateReports(ctx)
 	c.reportPrograms()
 	close(ended.followed)
 	return next, err

@@ -98,7 +98,7 @@ func (o *openFiles) all() []*file {
 	return slices.Collect(maps.Values(o.byInode))
 }
 
-// report implements lease.Request.Open.
+// report is as lease.Request.Open.
 func (o *openFiles) report(asOf time.Time) (open []paddock.Inode, complete bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -115,7 +115,7 @@ func (o *openFiles) report(asOf time.Time) (open []paddock.Inode, complete bool)
 	return open, complete
 }
 
-// unsure implements lease.Request.Unsure.
+// unsure is as lease.Request.Unsure.
 func (o *openFiles) unsure(asOf time.Time) (partitions []paddock.Partition) {
 	o.mu.Lock()
 	defer o.mu.Unlock()

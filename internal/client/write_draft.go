@@ -93,9 +93,8 @@ func (f *file) draftUnder(under *life) *draft {
 			writers: map[writer]uint64{}}
 	}
 	if under.ended() == nil {
-		if f.draft = d; under.lease.Left() > 0 {
-			d.intent.leftAt = new(f.attr.Version)
-		}
+		f.draft = d
+		d.noteVersion(f.attr.Version)
 	}
 	return d
 }

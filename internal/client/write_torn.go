@@ -38,7 +38,7 @@ func (d *draft) tear() {
 func (d *draft) foretellLoss() {
 	d.foretold = d.file.client.losses.number()
 	loss := &schema.Intent{Number: d.foretold, Version: d.file.attr.Version, Lasting: true, Missing: d.missing()}
-	d.report(func(ctx context.Context) error {
+	d.reportLost(func(ctx context.Context) error {
 		return d.sendIntent(ctx, api.SetIntentRequest{Loss: loss, Writing: true})
 	})
 }

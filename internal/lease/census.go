@@ -36,7 +36,7 @@ func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.Cen
 		return &api.CensusReply{Silent: t.silent(ctx, roll)}, nil
 	}
 	if request.Of != 0 {
-		err := t.awaitAnswer(ctx, request.Of, roll, request.Hail)
+		err := t.awaitAnswer(ctx, request, roll)
 		if err != nil || !request.Hail {
 			return &api.CensusReply{}, err
 		}

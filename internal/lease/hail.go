@@ -14,6 +14,7 @@ import (
 
 // A rename must know that the writers of its files have lived since it came. Renewals prove that within two periods.
 // A mount also leaves one call with the leader, whose answer is a hail. Its next call repeats the roll of that, which proves it in one round trip.
+// A mount holds back both while the servers would take a file that lacks bytes for one that is still being written (Request.Vouch).
 
 // hailPatience is how long the rename of a directory waits for every mount, before it looks what the rest are writing.
 const hailPatience = 50 * time.Millisecond
@@ -55,6 +56,9 @@ func (l *Lease) answerHails() {
 		if err != nil && !wait.For(l.ctx, l.Length()) { // the renewals hear of a fence
 			return
 		}
+		if l.request.Vouch != nil && !l.request.Vouch(l.ctx) {
+			return
+		}
 	}
 }
 
@@ -85,16 +89,21 @@ func (t *term) holdForHail(ctx context.Context, request *api.HailRequest) (*api.
 }
 
 // hasAnswered is never true of a tenant whose fence has begun, since that is about to break its intents. It needs term.mu.
-func (t *tenant) hasAnswered(roll uint64, hailed bool) bool {
-	return !t.ending && (max(t.roll, t.partial.roll) >= roll || hailed && t.hails.answered >= roll)
+//
+// A partial report leaves out the partitions in which the mount owes word of a loss. So it answers a hail only for named files, and never for a tree.
+func (t *tenant) hasAnswered(roll uint64, question *api.CensusRequest) bool {
+	if !question.Hail {
+		return !t.ending && max(t.roll, t.partial.roll) >= roll
+	}
+	return !t.ending && (max(t.roll, t.hails.answered) >= roll || len(question.Among) > 0 && t.partial.answers(roll, question.Partition))
 }
 
 // awaitAnswer returns once the epoch has answered the roll, or is no more.
-func (t *term) awaitAnswer(ctx context.Context, e paddock.Epoch, roll uint64, hail bool) error {
+func (t *term) awaitAnswer(ctx context.Context, question *api.CensusRequest, roll uint64) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for tenant := t.tenants[e]; tenant != nil && !tenant.hasAnswered(roll, hail); tenant = t.tenants[e] {
-		if hail {
+	for tenant := t.tenants[question.Of]; tenant != nil && !tenant.hasAnswered(roll, question); tenant = t.tenants[question.Of] {
+		if question.Hail {
 			tenant.hails.raise(&tenant.hails.wanted, roll)
 		}
 		changed, ticked := tenant.hails.next(), t.ticked
@@ -122,7 +131,9 @@ func (t *term) silent(ctx context.Context, roll uint64) []paddock.Epoch {
 		t.tenants[e].hails.raise(&t.tenants[e].hails.wanted, roll)
 	}
 	t.mu.Unlock()
-	epochs = slices.DeleteFunc(epochs, func(e paddock.Epoch) bool { return t.awaitAnswer(ctx, e, roll, true) == nil })
+	epochs = slices.DeleteFunc(epochs, func(e paddock.Epoch) bool {
+		return t.awaitAnswer(ctx, &api.CensusRequest{Of: e, Hail: true}, roll) == nil
+	})
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(epochs, maps.Keys(t.listings)))))

@@ -50,6 +50,9 @@ type Request struct {
 	Open func(asOf time.Time) (open []paddock.Inode, complete bool)
 	// Unsure, if not nil, names the only partitions in which a later list may be incomplete as of that time.
 	Unsure func(asOf time.Time) []paddock.Partition
+	// Vouch, if not nil, must return before a hail is answered. It reports false if ctx ends first.
+	// Until it would return, Open must not be complete, since a renewal can stand for that answer.
+	Vouch func(ctx context.Context) bool
 	// LearnOwner, if not nil, is called when the root has a new owner. The chown waits for it.
 	LearnOwner func()
 	// HoldsLocks, if not nil, reports whether others may be waiting for the holder's unlock.

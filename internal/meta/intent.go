@@ -158,12 +158,16 @@ func (f *files) hearSilentWriters(ctx context.Context, dir paddock.Inode, caller
 	return searches.Wait()
 }
 
-// hearWriters also passes each file in api.CensusReply.Unlisted to check, unless that is nil.
+// hearWriters also passes each file in api.CensusReply.Unlisted to check. That is nil for a regular file, for which a mount can answer though it owes reports elsewhere.
 func (f *files) hearWriters(ctx context.Context, file namespace.WritersError, check func(paddock.Inode) error) error {
+	var among []paddock.Inode
+	if check == nil {
+		among = []paddock.Inode{file.Inode}
+	}
 	questions, ctx := errgroup.WithContext(ctx)
 	for _, writer := range file.Writers {
 		questions.Go(func() error {
-			reply, err := route.Call(ctx, f.store.Router(), paddock.Control, api.Census, &api.CensusRequest{Partition: file.Inode.Partition(), Of: writer, Hail: true})
+			reply, err := route.Call(ctx, f.store.Router(), paddock.Control, api.Census, &api.CensusRequest{Partition: file.Inode.Partition(), Among: among, Of: writer, Hail: true})
 			for i := 0; err == nil && check != nil && i < len(reply.Unlisted); i++ {
 				err = check(reply.Unlisted[i])
 			}

@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
@@ -23,6 +24,7 @@ func (fs *filesystem) Write(cancel <-chan struct{}, in *fuse.WriteIn, data []byt
 		return uint32(len(data)), r.endChange(nil)
 	}
 	if !f.direct && fs.ending.Load() { // it would leave a page that a map could store to
+		f.RefuseWrite(r.ctx, &client.Part{Data: data, Offset: in.Offset, Append: in.Flags&syscall.O_APPEND != 0}, paddock.ErrUnavailable)
 		return 0, r.endChange(syscall.ENOTCONN)
 	}
 	r.caller.LacksFsetid = in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0

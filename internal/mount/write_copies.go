@@ -28,9 +28,16 @@ func (fs *filesystem) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 }
 
 // failCopy is for a request that an outage has failed. If that was to read the source of a copy, its target hears nothing from the kernel.
+// Nothing says which of the target's handles the copy has. It may be one that a loss or a fence has failed already.
 func (r *request) failCopy(cause error) {
-	if target, offset, length := r.thread().CopyTarget(r.asker().Call()); target.Device == r.fs.number && length > 0 {
-		r.fs.client.RefuseCopy(r.ctx, paddock.Inode(target.Inode), schema.Span{From: offset, To: offset + length}, cause)
+	target, offset, length := r.thread().CopyTarget(r.asker().Call())
+	if target.Device != r.fs.number || length == 0 {
+		return
+	}
+	for _, f := range r.fs.files.all() {
+		if f.Inode() == paddock.Inode(target.Inode) {
+			f.RefuseCopy(r.ctx, schema.Span{From: offset, To: offset + length}, cause)
+		}
 	}
 }
 

@@ -61,6 +61,10 @@ func (c *Call) SetIntent(r *api.SetIntentRequest) error {
 			loss.Version, loss.Missing = max(loss.Version, earlier.Version), earlier.Missing
 		} else if r.Writing && loss.Version >= file.EmptiedAt {
 			loss.Version = file.Version // the changes since then may have come before the lost writes
+		} else if r.Late && file.EmptiedAt <= loss.Version && loss.Version < file.Version {
+			if holes := file.holesIn(c.Tx, loss.Missing); len(holes) > 0 { // a rerun may have written all the rest
+				loss.Version, loss.Missing = file.Version, holes
+			}
 		}
 		file.addBroken(ancestryIn(c.Tx), loss)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // A file lacks the bytes of a broken intent for as long as the two have the same version. So each change takes those intents along to the
@@ -81,7 +82,8 @@ func (n node) goOnAsLog() {
 // replaceMissing follows markWritten in a change that overwrites the spans, or cuts them off.
 // That is nothing to a living writer, whose bytes may land later. A fenced one's intent may have yet to be broken.
 //
-// Nothing says which bytes of a map's pages were stored to. So those count only for a loss that may itself have been of stores.
+// Nothing says which bytes of a map's pages were stored to. So those count only for a loss whose bytes no mount has named:
+// one that may itself have been of stores, or a dead writer's, of which only a bound is known.
 func (c *Call) replaceMissing(file node, spans, pages []schema.Span) {
 	intents, room := file.intents(), maxGaps
 	for _, intent := range intents {
@@ -95,7 +97,7 @@ func (c *Call) replaceMissing(file node, spans, pages []schema.Span) {
 		}
 		if lacks {
 			cuts := spans
-			if intent.WasAnywhere = intent.WasAnywhere || len(intent.Missing) == 0; intent.WasAnywhere {
+			if intent.WasAnywhere = intent.WasAnywhere || len(intent.Missing) == 0 || intent.Number == 0; intent.WasAnywhere {
 				cuts = slices.Concat(spans, pages)
 			}
 			room += len(intent.Missing)
@@ -107,6 +109,22 @@ func (c *Call) replaceMissing(file node, spans, pages []schema.Span) {
 		}
 	}
 	file.setIntents(kept)
+}
+
+// holesIn returns the parts of the spans that no extent has. It reads extentsPerStep at most, and takes the file's other bytes for written.
+func (n node) holesIn(tx kv.Tx, spans []schema.Span) []schema.Span {
+	var written []schema.Span
+	for _, s := range spans {
+		limit := extentsPerStep / len(spans)
+		rows := n.scanExtents(tx, s.From, s.To, limit)
+		for _, row := range rows {
+			written = append(written, schema.Span{From: row.Record.Start, To: row.Record.End()})
+		}
+		if len(rows) == limit {
+			written[len(written)-1].To = max(written[len(written)-1].To, min(s.To, n.Size))
+		}
+	}
+	return spansWithout(spans, written, maxGaps)
 }
 
 // spansWithout returns what the cuts leave of the spans. It passes over a cut that would split one when there are so many already.

@@ -63,6 +63,9 @@ func NewNote(mountpoint string, words ...string) *Note {
 	return &Note{name: fmt.Sprintf("mount.v1.%x", sum[:16])}
 }
 
+// Name returns one that no other mount's files in NotesDir begin with.
+func (n *Note) Name() string { return n.name }
+
 // Inherit returns what the last process has noted, or nil if there was none. No other can inherit that while this one runs.
 func (n *Note) Inherit() (*lease.Predecessor, error) {
 	if n.inherited != nil {

@@ -80,6 +80,12 @@
 - [A write that an outage refused did not fail its file](bug-a-write-that-an-outage-refused-failed-nothing.md)
 - [An error had an incomplete file copied into place](bug-an-error-had-an-incomplete-file-copied.md)
 - [A torn draft outlived its task](bug-a-torn-draft-outlived-its-task.md)
+- [A rename overtakes the report of a loss](bug-a-rename-overtook-the-report-of-a-loss.md)
+- [While a mount ends, another node renames its half file over a good one](bug-an-ending-mounts-half-file-was-renamed.md)
+- [An earlier `fallocate` excuses a write that a cut link refused](bug-fallocate-excused-a-refused-write.md)
+- [A rerun through a map never mends a file that a dead node wrote in place](bug-a-rerun-through-a-map-mended-nothing.md)
+- [A restart forgot a write that was refused after a sync](bug-a-restart-forgot-a-refused-write.md)
+- [A copy that failed after a fence did not fail its target](bug-a-copy-after-a-fence-failed-nothing.md)
 
 ## Attempts that failed
 
@@ -89,8 +95,4 @@
 ## Open
 
 - [A killed copy is published in part](open-a-killed-copy-is-published-in-part.md)
-- [A rerun through a map never mends a file that a dead node wrote in place](open-a-rerun-through-a-map-mends-nothing.md)
-- [While a mount ends, another node renames its half file over a good one](open-an-ending-mounts-half-file-is-renamed.md)
-- [An earlier `fallocate` excuses a write that a cut link refused](open-fallocate-excuses-a-refused-write.md)
 - [Three edges of writes through a ring](open-three-edges-of-writes-through-a-ring.md)
-- [A rename overtakes the report of a loss](open-a-rename-overtakes-the-report-of-a-loss.md)

@@ -20,5 +20,5 @@ A fenced node must not spoil its successor's work. So such a report counts only 
 
 **Cost.** A plain create, write and close make no more calls.
 
-**What is left.** Until the rejoin, the servers have received exactly what they would have from a node that synced and died, whose file must be movable. So another node can rename it then, and always if the mount is restarted.
-The report is also void if another node has written some other part of the file.
+**What is left.** Until the rejoin, the servers have received exactly what they would have from a node that synced and died, whose file must be movable. So another node can rename it then.
+[A restart](bug-a-restart-forgot-a-refused-write.md) and [other changes](bug-fallocate-excused-a-refused-write.md) were mended later.

@@ -4,8 +4,8 @@
 
 **How it showed.** Every rename of the whole file gave `EIO`. This is new since `b081fdbd`, which refused only the first.
 
-**Cause,** from reading. The bound on a dead writer's loss fills `Missing`, so `replaceMissing` takes it for a known loss, which no page replaces.
+**Cause.** The bound on a dead writer's loss fills `Missing`, so `replaceMissing` takes it for a known loss, which no page replaces.
 
-**It is open,** and no fix has been tried. Store whether a loss is known or only bounded.
+**Fix.** A loss is known only if a mount has reported it, and then it has a number. Pages count for every other.
 
 **Test.** `rerun-through-a-map-makes-a-file-complete`.
