@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,8 +45,8 @@ type quorum struct {
 	hedge *time.Timer
 	// usual is a moving mean of the time that a round takes.
 	usual time.Duration
-	// confirmed is the latest time after which a majority is known to have seen no later term.
-	confirmed time.Time
+	// confirmed is the latest time after which a majority is known to have seen no later term, or nil. It may be read without the mutex.
+	confirmed atomic.Pointer[time.Time]
 }
 
 func (q *quorum) hedgeDelay() time.Duration { return min(max(2*q.usual, minHedgeDelay), maxHedgeDelay) }
@@ -53,9 +54,19 @@ func (q *quorum) hedgeDelay() time.Duration { return min(max(2*q.usual, minHedge
 // noteConfirmed is given the beginning of a round that has succeeded, or the proposal of an entry that is committed.
 // A voter takes an entry only if it has seen no later term, so a partition that is being changed needs no probes for reads that trust clocks.
 func (q *quorum) noteConfirmed(since time.Time) {
-	if since.After(q.confirmed) {
-		q.confirmed = since
+	if last := q.confirmed.Load(); last == nil || since.After(*last) {
+		q.confirmed.Store(&since)
 	}
+}
+
+// age returns how long ago that was. It asks the wall clock too, because the steady one stands still while a machine is suspended.
+func (q *quorum) age() time.Duration {
+	confirmed := q.confirmed.Load()
+	if confirmed == nil {
+		return math.MaxInt64
+	}
+	now := time.Now()
+	return max(now.Sub(*confirmed), now.Round(0).Sub(*confirmed))
 }
 
 type voter struct {
@@ -95,16 +106,17 @@ const Interregnum = 100 * time.Millisecond
 // successor had been elected when that began, so none has yet sat out its Interregnum.
 // This assumes that clocks run at nearly the same rate.
 func (t *Term) ConfirmByClock(ctx context.Context) error {
-	t.turns.Lock(ctx, &t.mu)
-	now, q := time.Now(), &t.quorum
-	// The wall clock is asked too, because the steady one stands still while a machine is suspended.
-	age := max(now.Sub(q.confirmed), now.Round(0).Sub(q.confirmed))
-	ended, asking := t.ended, len(q.rounds) > 0
-	t.mu.Unlock()
-	if ended || age > Interregnum*9/10 {
+	age := t.quorum.age()
+	if t.ctx.Err() != nil || age > Interregnum*9/10 {
 		return t.Confirm(ctx)
 	}
-	if age > Interregnum/3 && !asking {
+	if age > Interregnum/3 {
+		t.turns.Lock(ctx, &t.mu)
+		asking := len(t.quorum.rounds) > 0
+		t.mu.Unlock()
+		if asking {
+			return nil
+		}
 		if _, fresh, _ := t.joinRound(ctx); fresh {
 			t.probeVoters(false)
 		}

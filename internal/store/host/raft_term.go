@@ -50,12 +50,15 @@ type Term struct {
 	turns wire.Turns // at mu
 	mu    sync.Mutex
 	// backlog is the entries after committed, of which Raft has the first proposed.
-	backlog      []*Entry
-	backlogBytes int
-	proposed     int
-	pause        pause
-	ended        bool
-	quorum       quorum
+	backlog []*Entry
+	// backlogBytes may be read without the mutex, which every call would otherwise take from the one goroutine that admits.
+	backlogBytes atomic.Int64
+	// usualBytes is the length of the last entry that was proposed.
+	usualBytes int
+	proposed   int
+	pause      pause
+	ended      bool
+	quorum     quorum
 	// advanced is non-nil while somebody waits for applied to rise.
 	advanced chan struct{}
 }
@@ -65,6 +68,8 @@ type Entry struct {
 	Seq    Seq
 	writes raftlog.Writes
 	done   chan struct{}
+	// isClosed says that it has been offered to Raft, and takes no more writes.
+	isClosed bool
 	// These are set before done is closed.
 	err  error
 	ends stageEnds
@@ -125,8 +130,8 @@ func (t *Term) write(writes raftlog.Writes) (*Entry, error) {
 	if t.ended {
 		return nil, paddock.ErrNotLeader
 	}
-	if n := len(t.backlog); n == t.proposed || len(t.backlog[n-1].writes) >= entryBytes {
-		t.backlog = append(t.backlog, &Entry{Seq: t.Committed() + Seq(n) + 1, done: make(chan struct{})})
+	if n := len(t.backlog); n == t.proposed || t.backlog[n-1].isClosed || len(t.backlog[n-1].writes) >= entryBytes {
+		t.backlog = append(t.backlog, &Entry{Seq: t.Committed() + Seq(n) + 1, writes: make([]byte, 0, min(t.usualBytes*3/2, entryBytes)), done: make(chan struct{})})
 		t.waiting.Store(true)
 	}
 	if n := t.group.node; !n.syncing.Load() && !n.held.Load() {
@@ -134,7 +139,7 @@ func (t *Term) write(writes raftlog.Writes) (*Entry, error) {
 	}
 	e := t.backlog[len(t.backlog)-1]
 	e.writes = append(e.writes, writes...)
-	t.backlogBytes += len(writes)
+	t.backlogBytes.Add(int64(len(writes)))
 	t.group.node.metrics.transactions.Inc()
 	return e, nil
 }
@@ -154,9 +159,9 @@ func (t *Term) Await(ctx context.Context, seq Seq) {
 
 // Throttle waits while too much has been written and not yet committed.
 func (t *Term) Throttle(ctx context.Context) {
-	for ctx.Err() == nil {
+	for t.backlogBytes.Load() > maxBacklogBytes && ctx.Err() == nil {
 		t.mu.Lock()
-		full, next := t.backlogBytes > maxBacklogBytes, t.Committed()+1
+		full, next := t.backlogBytes.Load() > maxBacklogBytes, t.Committed()+1
 		t.mu.Unlock()
 		if !full {
 			return
@@ -169,9 +174,19 @@ func (t *Term) Throttle(ctx context.Context) {
 func (t *Term) propose(offer func([]byte) error) (count int, last *Entry) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for now := time.Now(); t.proposed < len(t.backlog) && !t.pause.holdsBack(t.backlog[t.proposed]) && offer(t.backlog[t.proposed].writes) == nil; t.proposed++ {
-		count, last = count+1, t.backlog[t.proposed]
-		last.ends[stageProposal] = now
+	for now, end := time.Now(), len(t.backlog); t.proposed < end && !t.pause.holdsBack(t.backlog[t.proposed]); t.proposed++ {
+		// The mutex is free while Raft copies the entry, or a writer would be woken behind the rest of the loop's turn.
+		// A write that came into the entry meanwhile would be confirmed and in no log, so the entry is closed first.
+		// Nothing else that is used here can change: only the loop proposes, commits, and ends the term.
+		e := t.backlog[t.proposed]
+		e.isClosed = true
+		t.mu.Unlock()
+		err := offer(e.writes)
+		if t.mu.Lock(); err != nil {
+			break
+		}
+		count, last = count+1, e
+		e.ends[stageProposal], t.usualBytes = now, len(e.writes)
 	}
 	t.waiting.Store(t.proposed < len(t.backlog))
 	return count, last
@@ -191,7 +206,8 @@ func (t *Term) oldestWait() time.Duration {
 func (t *Term) commit() {
 	t.mu.Lock()
 	e := t.backlog[0]
-	t.backlog, t.proposed, t.backlogBytes = t.backlog[1:], t.proposed-1, t.backlogBytes-len(e.writes)
+	t.backlog, t.proposed = t.backlog[1:], t.proposed-1
+	t.backlogBytes.Add(-int64(len(e.writes)))
 	e.writes = nil
 	t.committed.Add(1)
 	t.quorum.noteConfirmed(e.ends[stageProposal])
@@ -220,6 +236,7 @@ func (t *Term) end() {
 		}
 		close(e.done)
 	}
-	t.ended, t.backlog, t.backlogBytes, t.proposed = true, nil, 0, 0
+	t.ended, t.backlog, t.proposed = true, nil, 0
+	t.backlogBytes.Store(0)
 	t.quorum.abandon()
 }
