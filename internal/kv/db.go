@@ -44,5 +44,14 @@ func TrustingClocks(ctx context.Context) context.Context {
 	return context.WithValue(ctx, clockKey{}, true)
 }
 
+type glanceKey struct{}
+
+// Glancing lets a View within one partition take effect at its last read, and not at its end. It is no less linearizable,
+// and a key that is written all the time cannot spoil it. It suits a function that does nothing but read and compute.
+func Glancing(ctx context.Context) context.Context { return context.WithValue(ctx, glanceKey{}, true) }
+
+// Glances reports whether ctx came from Glancing.
+func Glances(ctx context.Context) bool { return ctx.Value(glanceKey{}) != nil }
+
 // TrustsClocks reports whether ctx came from TrustingClocks.
 func TrustsClocks(ctx context.Context) bool { return ctx.Value(clockKey{}) != nil }

@@ -20,7 +20,7 @@ func view[Reply any](ctx context.Context, f *files, home paddock.Partition, call
 		return nil, err
 	}
 	call := &namespace.Call{Caller: callerOf(ctx, caller)}
-	err = f.store.View(ctx, home, func(tx kv.Tx) (err error) {
+	err = f.store.View(kv.Glancing(ctx), home, func(tx kv.Tx) (err error) {
 		call.Tx = tx
 		reply, err = run(call)
 		return err

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -23,10 +24,18 @@ type leader struct {
 	ctx   context.Context
 	tasks sync.WaitGroup
 	// stays has the *pass, by passID, of each part that is in the gate between two attempts.
-	stays sync.Map
+	stays   sync.Map
+	mirrors mirrors
 
-	// What every change does with mu held goes through steps. Reads do not share it: a batch of steps would
-	// then wait until each reader that the last batch had held up has been given a processor.
+	// Reads consult these without the mutex, and they change only with it.
+	preparations preparations
+	// entering is zero, unless some writes may be in the log and not yet in the window. Their entry is then no earlier than this.
+	entering atomicSeq
+	// soonest is nil, or no later than the deadline of any uncommitted transaction, even of one that is being admitted.
+	soonest atomic.Pointer[time.Time]
+
+	// What every change does with mu held goes through steps. Reads seldom take it, since a batch of steps
+	// must wait until each reader that the last batch held up has been given a processor.
 	steps  combiner
 	mu     sync.Mutex
 	over   bool // the term has ended, and tasks takes no more
@@ -52,10 +61,10 @@ func newLeader(s *Store, term *host.Term) *leader {
 	share := (s.Partitions() + len(s.config.Founders) - 1) / len(s.config.Founders)
 	l := &leader{
 		store: s, term: term, ctx: term.Context(),
-		window: window{generationBytes: int(s.config.MemoryBytes) / 16 / max(share, 4)},
 		claims: map[ticket]*holder{}, prepared: map[txID]*holder{}, attempts: map[txID]*attempt{},
 	}
-	l.steps.lock = &l.mu
+	l.steps.lock, l.mirrors.byStem = &l.mu, map[kv.Key]*mirror{}
+	l.window.init(int(s.config.MemoryBytes) / 16 / max(share, 4))
 	return l
 }
 
@@ -187,14 +196,14 @@ func (l *leader) admit(ctx context.Context, p *part, place ticket, own raftlog.W
 	}
 	deadline := deadlineOf(ctx)
 	err = l.withCounters(ctx, p.Changes, func() (err error) {
-		if hasPassed(deadline) {
+		if l.expect(deadline); hasPassed(deadline) {
 			return ErrExpired
 		}
 		var blocked bool
 		if o, blocked = l.obstacleTo(p, l.window.latest, place, false); blocked {
 			return errConflict
 		}
-		if entry, err = l.write(p.Changes, own); err == nil {
+		if entry, err = l.write(own); err == nil {
 			l.noteDue(entry.Seq, deadline)
 		}
 		return err
@@ -209,12 +218,16 @@ func (l *leader) withCounters(ctx context.Context, changes []change, step func()
 	for {
 		l.steps.do(ctx, func() {
 			for _, counter := range cold {
-				l.window.fill(counter.Key, counter.Value, at)
+				s := l.window.shardOf(hashOf(counter.Key))
+				s.mu.Lock()
+				l.window.fill(s, counter.Key, counter.Value, at)
+				s.mu.Unlock()
 			}
-			cold, at = l.coldCounters(changes), l.term.Committed()
-			if cold == nil {
+			l.resolved, cold = l.resolve(l.resolved[:0], changes)
+			if at = l.term.Committed(); cold == nil {
 				err = step()
 			}
+			clear(l.resolved)
 		})
 		if cold == nil {
 			return err
@@ -227,38 +240,26 @@ func (l *leader) withCounters(ctx context.Context, changes []change, step func()
 	}
 }
 
-// coldCounters returns the keys of those that the window lacks. It needs the mutex.
-func (l *leader) coldCounters(changes []change) (cold []pair) {
-	for i := range changes {
-		if c := &changes[i]; c.Op != opPut {
-			if _, known := l.window.peek(c.Key); !known {
-				cold = append(cold, pair{Key: c.Key})
-			}
-		}
-	}
-	return cold
-}
-
-// write gives changes to the log and the window. It needs withCounters.
-func (l *leader) write(changes []change, own raftlog.Writes) (*host.Entry, error) {
-	l.writes, l.resolved = append(l.writes[:0], own...), l.resolve(l.resolved[:0], changes)
-	defer clear(l.resolved)
+// write gives the changes that withCounters has resolved to the log and the window.
+func (l *leader) write(own raftlog.Writes) (*host.Entry, error) {
+	l.writes = append(l.writes[:0], own...)
 	for _, p := range l.resolved {
 		l.writes = l.writes.Append(string(p.Key), p.Value)
 	}
+	committed := l.term.Committed()
+	l.entering.store(committed + 1)
 	entry, err := l.term.Write(l.writes)
-	if err != nil {
-		return nil, err
+	for i := 0; i < len(l.resolved) && err == nil; i++ {
+		l.window.write(l.resolved[i].Key, l.resolved[i].Value, entry.Seq, committed)
 	}
-	for _, p := range l.resolved {
-		l.window.write(p.Key, p.Value, entry.Seq)
-	}
+	l.entering.store(0)
 	l.ageWindow()
-	return entry, nil
+	return entry, err
 }
 
 // resolve turns changes into the values that they leave, so that followers have nothing to read.
-func (l *leader) resolve(resolved []pair, changes []change) []pair {
+// That is right only if it returns no cold counters, which are those that the window lacks.
+func (l *leader) resolve(resolved []pair, changes []change) (_, cold []pair) {
 	var index map[kv.Key]int // of each key's last value, plus one, if there are too many to search
 	if len(changes) > searchedChanges {
 		index = map[kv.Key]int{}
@@ -269,7 +270,10 @@ func (l *leader) resolve(resolved []pair, changes []change) []pair {
 			resolved = append(resolved, pair{c.Key, c.newValue()})
 		} else {
 			if at = lastIndex(resolved, index, c.Key); at < 0 {
-				v, _ := l.window.peek(c.Key)
+				v, known := l.window.peek(c.Key)
+				if !known {
+					cold = append(cold, pair{Key: c.Key})
+				}
 				at, resolved = len(resolved), append(resolved, pair{c.Key, v.value})
 			}
 			resolved[at].Value = c.applyTo(resolved[at].Value)
@@ -278,7 +282,7 @@ func (l *leader) resolve(resolved []pair, changes []change) []pair {
 			index[c.Key] = at + 1
 		}
 	}
-	return resolved
+	return resolved, cold
 }
 
 func lastIndex(pairs []pair, index map[kv.Key]int, k kv.Key) int {

@@ -76,6 +76,8 @@ type rangeLock struct {
 type lockTable struct {
 	points map[kv.Key][]lock
 	ranges []rangeLock
+	// stems counts the points of each, so that a scan of another need not look through them all.
+	stems map[kv.Key]int
 }
 
 func (t *lockTable) isEmpty() bool { return len(t.points) == 0 && len(t.ranges) == 0 }
@@ -88,8 +90,9 @@ func (t *lockTable) add(h *holder, span read, m mode) {
 		}
 	} else if !slices.Contains(t.points[span.From], l) {
 		if t.points == nil {
-			t.points = map[kv.Key][]lock{}
+			t.points, t.stems = map[kv.Key][]lock{}, map[kv.Key]int{}
 		}
+		t.stems[stemOf(span.From)]++
 		t.points[span.From], h.points = append(t.points[span.From], l), append(h.points, span.From)
 	}
 }
@@ -98,6 +101,9 @@ func (t *lockTable) release(h *holder) {
 	for _, k := range h.points {
 		if t.points[k] = slices.DeleteFunc(t.points[k], func(l lock) bool { return l.holder == h }); len(t.points[k]) == 0 {
 			delete(t.points, k)
+		}
+		if t.stems[stemOf(k)]--; t.stems[stemOf(k)] == 0 {
+			delete(t.stems, stemOf(k))
 		}
 	}
 	t.ranges = slices.DeleteFunc(t.ranges, func(l rangeLock) bool { return l.holder == h })
@@ -120,6 +126,9 @@ func (t *lockTable) over(span read) iter.Seq[lock] {
 		}
 		if span.To == "" {
 			each(t.points[span.From])
+			return
+		}
+		if stem, narrow := span.stem(); narrow && t.stems[stem] == 0 {
 			return
 		}
 		for k, locks := range t.points {

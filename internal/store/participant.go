@@ -70,6 +70,7 @@ func (l *leader) hold(id txID, p *part) {
 		l.locks.add(h, read{From: p.Changes[i].Key}, p.Changes[i].mode())
 	}
 	l.prepared[id] = h
+	l.preparations.note(&h.part, 1, 0)
 	for _, e := range l.exposures {
 		e.notePrepared(p)
 	}
@@ -127,6 +128,7 @@ func (l *leader) serveFinish(ctx context.Context, o *outcome) (*wire.Empty, erro
 		if l.prepared[o.ID] == h {
 			delete(l.prepared, o.ID)
 			l.locks.release(h)
+			l.preparations.note(&h.part, -1, entry.Seq)
 			l.term.Undecided.Store(int64(len(l.prepared)))
 		}
 	})
@@ -139,7 +141,7 @@ func (l *leader) finish(h *holder, o *outcome) (entry *host.Entry, err error) {
 	}
 	err = l.withCounters(l.ctx, changes, func() (err error) {
 		if h.finishing == nil {
-			h.finishing, err = l.write(changes, raftlog.Writes(nil).Append(string(o.ID.key(l.term.Partition, preparedTable)), nil))
+			h.finishing, err = l.write(raftlog.Writes(nil).Append(string(o.ID.key(l.term.Partition, preparedTable)), nil))
 		}
 		entry = h.finishing
 		return err

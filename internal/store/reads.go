@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -62,6 +63,19 @@ func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error 
 	return nil
 }
 
+// awaitReadable is lockToRead for a read that does without the mutex. Most have nothing to wait for.
+// What is no longer locked or overdue has been committed, so this must come before the read chooses its entry.
+func (l *leader) awaitReadable(ctx context.Context, span read, place ticket) error {
+	if place == (ticket{}) && l.preparations.through(span) != unfinished && !l.mayBeOverdue() {
+		return l.term.CheckUndisputed()
+	}
+	err := l.lockToRead(ctx, span, place)
+	if err == nil {
+		l.mu.Unlock()
+	}
+	return err
+}
+
 // claim needs the mutex.
 func (l *leader) claim(place ticket, span read, m mode) {
 	h := l.claims[place]
@@ -89,43 +103,64 @@ func (l *leader) serveRelease(_ context.Context, request *partRequest) (*wire.Em
 	return nil, nil
 }
 
-// get returns k's value as of the entry at, or of a later one.
+// settled returns the last committed entry, and whether all the writes up to it are in the window. With the mutex they always are.
+// Without it, the log may have committed the writes of an admission that has yet to give them to the window.
+func (l *leader) settled() (host.Seq, bool) { return settled(l.term.Committed, l.entering.load) }
+
+func settled(committed, entering func() host.Seq) (host.Seq, bool) {
+	at := committed()
+	from := entering() // second, or it would miss an admission that began, and was committed, between the two
+	return at, from == 0 || from > at
+}
+
+// lockShard returns the last committed entry, as of a moment at which the shard was locked and had all its writes up to that.
+func (l *leader) lockShard(s *shard) host.Seq {
+	s.mu.Lock()
+	if committed, ok := l.settled(); ok {
+		return committed
+	}
+	s.mu.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s.mu.Lock()
+	return l.term.Committed()
+}
+
+// get returns k's value as of the entry at, which was the last committed at some moment of the call.
+// Like any read, it may have seen later entries only if at is below the window's floor.
 func (l *leader) get(ctx context.Context, k kv.Key, place ticket) (value []byte, at host.Seq, err error) {
-	if err := l.lockToRead(ctx, read{From: k}, place); err != nil {
+	if err := l.awaitReadable(ctx, read{From: k}, place); err != nil {
 		return nil, 0, err
 	}
-	at = l.term.Committed()
-	v, known := l.window.peek(k)
-	fading := known && !l.window.isYoung(k)
-	if known && v.seq > at {
-		if earlier := l.unapplied(read{From: k}, at); len(earlier) > 0 {
-			v = version{value: earlier[len(earlier)-1].Value}
+	s := l.window.shardOf(hashOf(k))
+	at = l.lockShard(s)
+	value, found := l.window.use(s, k, at)
+	s.mu.Unlock()
+	if found {
+		return value, at, nil
+	}
+	if value, err = l.load(k); err != nil {
+		return nil, 0, err
+	}
+	value, at = l.catchUp(s, k, value, at)
+	return value, at, nil
+}
+
+// catchUp is for a value that was loaded because the window lacked it at an entry. The state may have had later entries by then.
+func (l *leader) catchUp(s *shard, k kv.Key, loaded []byte, lackedAt host.Seq) (value []byte, at host.Seq) {
+	at = l.lockShard(s)
+	value, found := l.window.use(s, k, at)
+	if !found {
+		if value = loaded; lackedAt < s.floor {
+			at = lackedAt // it may have been written and forgotten meanwhile
 		}
+		l.window.fill(s, k, loaded, lackedAt)
 	}
-	l.mu.Unlock()
-	if fading {
-		l.steps.post(func() { l.window.keep(k) })
+	s.mu.Unlock()
+	if l.window.isFull() {
+		l.steps.post(l.ageWindow)
 	}
-	if known && v.seq <= at {
-		return v.value, at, nil
-	}
-	if value, err = l.load(k); err == nil && !known {
-		l.cache(k, value, at)
-	}
-	return value, at, err
-}
-
-func (l *leader) cache(k kv.Key, value []byte, at host.Seq) {
-	l.steps.post(func() {
-		l.window.fill(k, value, at)
-		l.ageWindow()
-	})
-}
-
-// unapplied returns the writes to the span, up to the entry at, that the state may lack. It needs the mutex.
-func (l *leader) unapplied(span read, at host.Seq) []change {
-	span.At = l.term.Applied()
-	return l.window.between(span, at)
+	return value, at
 }
 
 func (l *leader) load(k kv.Key) ([]byte, error) {
@@ -186,23 +221,33 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 		}
 		return reply, err
 	}
-	if err := l.lockToRead(ctx, reply.Read, request.Ticket); err != nil {
+	if err := l.awaitReadable(ctx, reply.Read, request.Ticket); err != nil {
 		return nil, err
 	}
-	reply.Read.At = l.term.Committed()
-	unapplied := l.unapplied(reply.Read, reply.Read.At)
-	l.mu.Unlock()
+	if m := l.mirrorOf(reply.Read, request.Limit); m != nil && !request.KeysOnly && l.scanMirror(m, reply, request.Limit) {
+		return reply, nil
+	}
+	reply.Read.At = l.term.Applied()
+	unapplied := l.advance(&reply.Read)
 	reply.Pairs, reply.Read.To, err = l.loadRows(kv.Range{From: request.From, To: request.To}, request.Limit, request.KeysOnly)
+	if len(reply.Pairs) >= longScan && !request.KeysOnly {
+		l.noteLongScan(read{From: request.From, To: request.To})
+	}
 	reply.Pairs = overlay(reply.Pairs, append(unapplied, l.advance(&reply.Read)...), kv.Range{From: request.From, To: reply.Read.To})
 	return reply, err
 }
 
 // advance moves a scan on to the present, and returns the writes that it must take in for that.
 // Otherwise a scan that takes longer than the time between two writes to its range would always lose, and then claim the range.
+// It leaves behind a scan that has fallen below the window's floor.
 func (l *leader) advance(scan *read) (missed []change) {
+	if now, ok := l.settled(); ok && l.window.isStill(*scan) {
+		scan.At = now
+		return nil
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if now := l.term.Committed(); scan.At >= l.window.floor {
+	if now := l.term.Committed(); scan.At >= l.window.floor.load() {
 		missed, scan.At = l.window.between(*scan, now), now
 	}
 	return missed
@@ -212,13 +257,37 @@ func (l *leader) advance(scan *read) (missed []change) {
 // seen yet do not trouble it, because it can be ordered before them.
 // Its reads have waited for those that were past their deadline.
 func (l *leader) validate(ctx context.Context, p *part) error {
+	return l.validateAsOf(ctx, p, math.MaxUint64)
+}
+
+// validateGlance is validate for a transaction that may take effect at its last read, so that no later write troubles it either.
+// The exception is a prepared part, which took effect at its decision, and so before its place in this log.
+func (l *leader) validateGlance(ctx context.Context, p *part) error {
+	first, last, prepared := host.Seq(math.MaxUint64), host.Seq(0), host.Seq(0)
+	for _, r := range p.Reads {
+		first, last, prepared = min(first, r.At), max(last, r.At), max(prepared, l.preparations.through(r))
+	}
+	if first >= max(last, prepared, l.window.floor.load()) { // all were as of one entry, so there is nothing to compare
+		return l.confirm(ctx)
+	}
+	return l.validateAsOf(ctx, p, last)
+}
+
+func (l *leader) validateAsOf(ctx context.Context, p *part, asOf host.Seq) error {
 	l.mu.Lock()
-	reads := part{Term: p.Term, Reads: p.Reads}
-	o, blocked := l.obstacleTo(&reads, l.term.Committed(), ticket{}, false)
+	through := l.term.Committed()
+	if asOf >= l.window.floor.load() { // or else the last read may have seen later entries
+		through = min(through, max(asOf, l.preparations.all.lastFinish))
+	}
+	o, blocked := l.obstacleTo(&part{Term: p.Term, Reads: p.Reads}, through, ticket{}, false)
 	l.mu.Unlock()
 	if blocked {
 		return l.lose(ctx, o)
 	}
+	return l.confirm(ctx)
+}
+
+func (l *leader) confirm(ctx context.Context) error {
 	if kv.TrustsClocks(ctx) {
 		return l.term.ConfirmByClock(ctx)
 	}

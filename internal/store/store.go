@@ -44,6 +44,8 @@ type Store struct {
 	whileLeading []func(context.Context, paddock.Partition)
 	// nonce tells this server's tickets from each other, and from other servers'.
 	nonce atomic.Uint64
+	// mirrored is the bytes that all the leaders have in mirrors.
+	mirrored atomic.Int64
 
 	conflicts, crossings prometheus.Counter
 }

@@ -95,8 +95,12 @@ func (t *tx) attempt(fn func(kv.Tx) error, mayChange bool) error {
 
 // validate returns nil if everything that was read held at the moment it is called:
 // each read is older than that, and is found unchanged after it, by a leader that is then confirmed.
+// For a glance, the moment of the last read will do.
 func (t *tx) validate() error {
 	if t.home != nil && len(t.parts) == 1 {
+		if kv.Glances(t.ctx) {
+			return t.home.validateGlance(t.ctx, &t.parts[0])
+		}
 		return t.home.validate(t.ctx, &t.parts[0])
 	}
 	return eachPart(t.parts, func(p *part) error {

@@ -2,7 +2,9 @@ package store
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
+	"sync/atomic"
 
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store/host"
@@ -16,86 +18,71 @@ import (
 // It has two generations. When the young one is full, the old one is dropped,
 // and the floor rises to the last write that it had. The window knows every write
 // after the floor, and a read that is older than the floor must be made again.
+//
+// It needs the leader's mutex, but for values, floor and isStill.
 type window struct {
+	values
 	young, old generation
-	floor      host.Seq
+	floor      atomicSeq
 	// latest is the entry of the last write.
 	latest          host.Seq
 	generationBytes int
+	// keyWritten and stemWritten have the term's last write to any key, or stem, with that hash.
+	// They settle most compares, and are small enough to stay in a processor's cache, which the values do not.
+	keyWritten  []host.Seq
+	stemWritten []atomicSeq
 }
 
+type atomicSeq struct{ n atomic.Uint64 }
+
+func (a *atomicSeq) load() host.Seq     { return host.Seq(a.n.Load()) }
+func (a *atomicSeq) store(seq host.Seq) { a.n.Store(uint64(seq)) }
+
 type generation struct {
-	values map[kv.Key]version
 	// writes is in the order of their entries.
 	writes []write
-	// stems has the last write to the keys that begin alike, counting from 1.
-	stems map[kv.Key]int
-	bytes int
+	// stems has the last write to any stem with that hash, counting from 1.
+	stems []int32
 }
 
 // stemBytes is a partition, a table and a number. Nearly every scan keeps to one stem,
 // such as a file's extents, and need not be compared with the writes to any other.
 const stemBytes = 2 + 1 + 8
 
-// A version is a key's newest value, and the entry that wrote it. That is zero if the value was read from the disk.
-type version struct {
+type write struct {
+	key   kv.Key
 	value []byte
 	seq   host.Seq
+	// previous is the generation's write before it in the same slot of stems, counting from 1.
+	previous int32
 }
 
-type write struct {
-	key kv.Key
-	version
-	// previous is the generation's write before it to the same stem, counting from 1.
-	previous int
+func (w *window) init(generationBytes int) {
+	slots := 1 << min(max(bits.Len(uint(generationBytes>>10)), 6), 15)
+	w.generationBytes, w.keyWritten, w.stemWritten = generationBytes, make([]host.Seq, slots), make([]atomicSeq, slots)
+	w.young.stems, w.old.stems = make([]int32, slots), make([]int32, slots)
 }
 
-// versionOverhead is roughly what remembering a key costs, besides the key and its value.
-const versionOverhead = 160
+// slot uses other bits of the hash than shardOf does.
+func slot[T any](table []T, hash uint64) *T { return &table[hash>>32&uint64(len(table)-1)] }
 
-func (w *window) remember(k kv.Key, v version) {
-	if w.young.values == nil {
-		w.young.values, w.young.stems = map[kv.Key]version{}, map[kv.Key]int{}
+func (w *window) write(k kv.Key, value []byte, seq, committed host.Seq) {
+	g, hash, stemHash := &w.young, hashOf(k), hashOf(stemOf(k))
+	w.shardOf(hash).remember(k, version{value: value, seq: seq}, committed)
+	*slot(w.keyWritten, hash), w.latest = seq, seq
+	last := slot(g.stems, stemHash)
+	if written := slot(w.stemWritten, stemHash); written.load() != seq {
+		written.store(seq)
+	} else if *last > 0 && g.writes[*last-1].key == k {
+		g.writes[*last-1].value = value // a busy counter is written hundreds of times in one entry
+		return
 	}
-	w.young.values[k] = v
-	w.young.bytes += len(k) + len(v.value) + versionOverhead
+	w.youngBytes.Add(cost(k, value))
+	g.writes = append(g.writes, write{k, value, seq, *last})
+	*last = int32(len(g.writes))
 }
 
-func (w *window) peek(k kv.Key) (version, bool) {
-	if v, ok := w.young.values[k]; ok {
-		return v, true
-	}
-	v, ok := w.old.values[k]
-	return v, ok
-}
-
-func (w *window) isYoung(k kv.Key) bool {
-	_, young := w.young.values[k]
-	return young
-}
-
-// keep saves a key that is in use from being dropped with the old generation.
-func (w *window) keep(k kv.Key) {
-	if v, known := w.old.values[k]; known && !w.isYoung(k) {
-		w.remember(k, v)
-	}
-}
-
-// fill caches a value that was read from the disk no earlier than the entry at, unless it may since have been written.
-func (w *window) fill(k kv.Key, value []byte, at host.Seq) {
-	if _, known := w.peek(k); !known && at >= w.floor {
-		w.remember(k, version{value: value})
-	}
-}
-
-func (w *window) write(k kv.Key, value []byte, seq host.Seq) {
-	w.remember(k, version{value, seq})
-	g := &w.young
-	g.writes = append(g.writes, write{k, version{value, seq}, g.stems[stemOf(k)]})
-	g.stems[stemOf(k)], w.latest = len(g.writes), seq
-}
-
-func (w *window) isFull() bool { return w.young.bytes >= w.generationBytes }
+func (w *window) isFull() bool { return w.youngBytes.Load() >= int64(w.generationBytes) }
 
 // age drops the old generation, unless that would raise the floor beyond keep.
 func (w *window) age(keep host.Seq) {
@@ -103,32 +90,39 @@ func (w *window) age(keep host.Seq) {
 		if w.old.writes[n-1].seq > keep {
 			return
 		}
-		w.floor = w.old.writes[n-1].seq
+		w.floor.store(w.old.writes[n-1].seq)
 	}
-	clear(w.old.values)
+	w.dropOld(w.floor.load())
 	clear(w.old.writes)
 	clear(w.old.stems)
-	w.old, w.young = w.young, generation{values: w.old.values, stems: w.old.stems, writes: w.old.writes[:0]}
+	w.old, w.young = w.young, generation{stems: w.old.stems, writes: w.old.writes[:0]}
+}
+
+// isStill is true only if the window has been given no write to what r reads after r.At, however long ago that is.
+func (w *window) isStill(r read) bool {
+	stem, narrow := r.stem()
+	return narrow && slot(w.stemWritten, hashOf(stem)).load() <= r.At
 }
 
 // overwriter returns the last entry, no later than through, that may have written
 // what r read. It returns zero if there is none.
 func (w *window) overwriter(r read, through host.Seq) host.Seq {
-	if r.At >= through {
+	if r.At >= through || r.To == "" && *slot(w.keyWritten, hashOf(r.From)) <= r.At || w.isStill(r) {
 		return 0
 	}
+	floor := w.floor.load()
 	if r.To == "" {
 		if v, known := w.peek(r.From); known && v.seq > r.At && v.seq <= through {
 			return v.seq
-		} else if r.At >= w.floor && (!known || v.seq <= r.At) {
+		} else if r.At >= floor && (!known || v.seq <= r.At) {
 			return 0
 		}
 	}
 	for written := range w.since(r, through) {
 		return written.seq
 	}
-	if r.At < w.floor {
-		return w.floor
+	if r.At < floor {
+		return floor
 	}
 	return 0
 }
@@ -149,7 +143,7 @@ func (w *window) since(r read, through host.Seq) iter.Seq[*write] {
 		for _, g := range []*generation{&w.young, &w.old} {
 			n := len(g.writes)
 			if narrow {
-				n = g.stems[stem]
+				n = int(*slot(g.stems, hashOf(stem)))
 			}
 			for n > 0 && g.writes[n-1].seq > r.At {
 				written := &g.writes[n-1]
@@ -157,7 +151,7 @@ func (w *window) since(r read, through host.Seq) iter.Seq[*write] {
 					return
 				}
 				if n--; narrow {
-					n = written.previous
+					n = int(written.previous)
 				}
 			}
 		}
@@ -167,7 +161,7 @@ func (w *window) since(r read, through host.Seq) iter.Seq[*write] {
 // stem returns the stem of the first key that r reads, and whether all the others have it too.
 func (r read) stem() (_ kv.Key, shared bool) {
 	stem := stemOf(r.From)
-	return stem, r.To == "" || len(stem) == stemBytes && r.To <= kv.Prefix(stem).To
+	return stem, r.To == "" || len(stem) == stemBytes && (stemOf(r.To) == stem || r.To <= kv.Prefix(stem).To)
 }
 
 func stemOf(k kv.Key) kv.Key { return k[:min(len(k), stemBytes)] }

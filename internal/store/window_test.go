@@ -19,16 +19,17 @@ func TestTheWindowFindsExactlyTheWritesThatARangeCovers(t *testing.T) {
 		return kv.Key(k)
 	}
 	var w window
+	w.init(0)
 	var all []write
 	for seq := host.Seq(1); seq <= 400; seq++ {
 		if seq%150 == 0 {
 			w.age(seq)
 		}
-		all = append(all, write{key: key(), version: version{seq: seq}})
-		w.write(all[seq-1].key, nil, seq)
+		all = append(all, write{key: key(), seq: seq})
+		w.write(all[seq-1].key, nil, seq, seq-1)
 	}
 	for range 5000 {
-		r := read{From: key(), At: w.floor + host.Seq(random.IntN(200))}
+		r := read{From: key(), At: w.floor.load() + host.Seq(random.IntN(200))}
 		r.To = []kv.Key{"", key(), kv.Prefix(r.From).To, kv.Prefix(stemOf(r.From)).To}[random.IntN(4)]
 		through := r.At + host.Seq(random.IntN(200))
 		var got, want []host.Seq

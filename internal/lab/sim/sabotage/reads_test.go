@@ -1,0 +1,30 @@
+package sabotage
+
+import "testing"
+
+// The races of a leader's reads last microseconds, so each safeguard has a test of the store's that forces its race.
+func TestTheStoresTestsMissEachSafeguardOfARead(t *testing.T) {
+	const stalled, forgotten, prepared = "TestNoReadMissesACommitThatIsStalled", "TestALoadThatAForgottenWriteOvertook", "TestAGlanceThatMissedAPreparedPart"
+	for name, safeguard := range map[string]struct {
+		patch patch
+		test  string
+	}{
+		"the mark of an admission":      {patch{"store/leader.go", "l.entering.store(committed + 1)", ""}, stalled},
+		"the notice of a deadline":      {patch{"store/leader.go", "l.expect(deadline); ", ""}, stalled},
+		"the order of two loads":        {patch{"store/reads.go", "at := committed()\n\tfrom := entering()", "from := entering(); at := committed()"}, "TestNoEntryIsSettled"},
+		"the second look":               {patch{"store/reads.go", "if !found {", "if found = false; !found {"}, "TestALoadThatAWriteOvertook"},
+		"the floor of a cached value":   {patch{"store/values.go", " && at >= s.floor", ""}, forgotten},
+		"the floor of a load":           {patch{"store/reads.go", "lackedAt < s.floor", "false"}, forgotten},
+		"the floor of a glance":         {patch{"store/reads.go", "if asOf >= l.window.floor.load() {", "if true {"}, forgotten},
+		"the floor of a mirror":         {patch{"store/mirror.go", "m.span.At < now || ", ""}, "TestAMirrorThatFallsBehind"},
+		"the earlier versions":          {patch{"store/values.go", "earlier.seq <= committed", "true"}, "TestAReadFindsTheLastCommitted"},
+		"the compare of a glance":       {patch{"store/reads.go", "max(last, prepared, ", "max(prepared, "}, "TestAGlanceIsOfItsLastRead"},
+		"the count of prepared changes": {patch{"store/preparations.go", "p.through.store(unfinished)", ""}, prepared},
+		"the entry of a finished part":  {patch{"store/participant.go", "-1, entry.Seq)", "-1, 0)"}, prepared},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectFailure(t, "wrong read: ", buildWith(t, "store", safeguard.patch), "-test.run=^"+safeguard.test)
+		})
+	}
+}
