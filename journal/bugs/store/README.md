@@ -3,6 +3,7 @@
 - [A cluster on one loopback address was never called well](bug-a-cluster-on-one-machine-was-never-well.md)
 - [A metadata disk's last second was lost](bug-a-disks-last-second-was-lost.md)
 - [A read that failed was taken for a damaged store](bug-a-failed-read-was-taken-for-damage.md)
+- [An empty outsider vouched for an old disk by hearsay](bug-an-empty-outsider-vouched-by-hearsay.md)
 - [A full leader kept its lead](bug-a-full-leader-kept-its-lead.md)
 - [A mount believed servers that had gone back](bug-a-mount-believed-servers-that-had-gone-back.md)
 - [A quick start on an empty directory made the real disk old](bug-a-quick-empty-start-made-the-real-disk-old.md)
