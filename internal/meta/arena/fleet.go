@@ -89,8 +89,8 @@ func (t *term) reload(ctx context.Context) error {
 			t.healer.restart()
 		}
 		wasBehind := m.behind()
-		// A change whose outcome was unknown may have been stored after all.
-		if m.record = record; m.behind() && !wasBehind {
+		// A change whose outcome was unknown may have been stored after all. And the last plan counted all arenas of a server that was behind as at risk.
+		if m.record = record; m.behind() != wasBehind {
 			t.healer.wanted.Ring()
 		}
 	}

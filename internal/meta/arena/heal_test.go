@@ -76,6 +76,23 @@ func TestALostServersCopiesAreRebuiltAndItIsRefilledOnItsReturn(t *testing.T) {
 	})
 }
 
+func TestNoArenaIsAtRiskOnceAServerThatMissedNothingHasCaughtUp(t *testing.T) {
+	inFarm(t, 2, 2, func(f *farm) {
+		m := f.mount("mount1")
+		tenure := m.fill(1)[0]
+		m.seal(tenure)
+		f.awaitNoOwner(tenure.Arena)
+		for range 30 { // a pass that follows for another reason would hide it
+			time.Sleep(10 * time.Second)
+			f.start("block1", f.kill("block1"))
+			time.Sleep(5 * time.Second)
+			if s := f.status(); len(s.CatchingUp()) > 0 || s.AtRiskArenas > 0 {
+				f.Errorf("got %+v", s)
+			}
+		}
+	})
+}
+
 func TestTheCopiesOfAServerInACrashLoopAreRebuilt(t *testing.T) {
 	inFarm(t, 3, 2, func(f *farm) {
 		tenure := f.mount("mount1").fill(1)[0]

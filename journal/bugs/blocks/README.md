@@ -21,6 +21,7 @@
 - [A piece that could be read was called lost](bug-a-readable-piece-was-called-lost.md)
 - [A removed block server took its name back](bug-a-removed-block-server-took-its-name-back.md)
 - [A restart beside a full server gave `ENOSPC`](bug-a-restart-beside-a-full-server-gave-enospc.md)
+- [For a minute after a restart, `status` counted sound arenas as short of a copy](bug-status-counted-healed-arenas-as-at-risk.md)
 - [The only copy was never rebuilt from a server that kept restarting](bug-a-restarting-server-was-no-source.md)
 - [A rotten record in the log's manifest went unnoticed](bug-a-rotten-manifest-went-unnoticed.md)
 - [A shredded file stopped every repack](bug-a-shredded-file-stopped-every-repack.md)
