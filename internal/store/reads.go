@@ -169,7 +169,7 @@ func (l *leader) load(k kv.Key) ([]byte, error) {
 		return nil, err
 	}
 	defer d.Release()
-	value, err := d.Lookup([]byte(k))
+	value, err := l.term.Lookup([]byte(k))
 	return value, l.readFailure(err)
 }
 

@@ -327,7 +327,7 @@ func (n *node) replay(p paddock.Partition, state raftlog.Progress) (*pebble.Batc
 func (n *node) replayBetween(log *raftlog.Log, applied, last uint64) (*pebble.Batch, error) {
 	var gathered raftlog.WriteSet
 	for next := applied + 1; next <= last; {
-		entries, err := log.Read(next, last+1, lazyBytes)
+		entries, err := log.Read(next, last+1, replayedBytes)
 		if err == nil {
 			err = gathered.Add(entries)
 		}
@@ -336,5 +336,6 @@ func (n *node) replayBetween(log *raftlog.Log, applied, last uint64) (*pebble.Ba
 		}
 		next += uint64(len(entries))
 	}
+	gathered.Condense()
 	return gathered.Drain(n.disk.State.NewIndexedBatch()), nil
 }

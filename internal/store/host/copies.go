@@ -139,7 +139,7 @@ func (n *node) checkUnchanged(p paddock.Partition, backup *sealedBackup) error {
 	log := raftlog.Of(n.disk, p, state.Replica)
 	for next := cut.Index + 1; err == nil && next <= last.Index; {
 		var written raftlog.WriteSet
-		entries, err := log.Read(next, last.Index+1, lazyBytes)
+		entries, err := log.Read(next, last.Index+1, replayedBytes)
 		if err := cmp.Or(err, written.Add(entries)); err != nil {
 			return err
 		}

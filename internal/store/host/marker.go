@@ -2,7 +2,6 @@ package host
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -71,9 +70,9 @@ type markedRows struct {
 }
 
 func newMarkedRows(snapshot *pebble.Snapshot, p paddock.Partition, writes []raftlog.KeyValue) *markedRows {
-	slices.Reverse(writes)
-	slices.SortStableFunc(writes, func(a, b raftlog.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
-	rows := &markedRows{snapshot: snapshot, writes: slices.CompactFunc(writes, func(a, b raftlog.KeyValue) bool { return bytes.Equal(a.Key, b.Key) })}
+	set := raftlog.WriteSet{Writes: writes}
+	set.Condense()
+	rows := &markedRows{snapshot: snapshot, writes: set.Writes}
 	rows.from, rows.to = raftlog.StateSpan(p)
 	return rows
 }

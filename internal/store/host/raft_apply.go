@@ -15,14 +15,17 @@ import (
 )
 
 const (
-	// Committed entries gather for lazyTicks, or until they come to lazyBytes. Nobody is waiting
-	// for them, and one large batch is cheaper. A leader's scans must look through them, so it keeps fewer.
-	lazyTicks       tick = 4
-	lazyBytes            = 256 << 10
-	leaderLazyBytes      = 32 << 10
+	// Committed entries gather for lazyTicks, or until they come to the node's gatheredBytes. Nobody is waiting for them.
+	lazyTicks tick = 4
+	// replayedBytes is how much of a log is read back at a time.
+	replayedBytes = 256 << 10
 	// applyStallTimeout is how long one batch may take before the server gives up its leads. It may include a flush.
 	applyStallTimeout = 10 * second
 )
+
+// gatheredBytes makes a batch span the life of most intents and temporary names, and many writes of each receipt and counter.
+// One of 1 MiB costs under half as much for each commit as one of 32 KiB. A leader's window must hold it meanwhile, and its scans look through it.
+func (n *node) gatheredBytes() int { return int(min(max(n.Disk.MemoryBytes>>10, 32<<10), 1<<20)) }
 
 // An applyJob is committed entries to apply, or else a position up to which the log may go.
 type applyJob struct {
@@ -61,7 +64,7 @@ func (g *group) queueApply(m *pb.Message) {
 		job.through = g.term.Committed()
 	}
 	g.applyJobs.add(job)
-	if awaited || g.leading && g.unappliedBytes >= leaderLazyBytes || g.unappliedBytes >= lazyBytes {
+	if awaited || g.unappliedBytes >= g.node.gatheredBytes() {
 		g.wakeApplier()
 	}
 }
@@ -144,6 +147,9 @@ func (g *group) applyAll(jobs []applyJob, gathered *raftlog.WriteSet) error {
 	}
 	if len(all.responses) > 0 {
 		state := g.node.disk.State
+		if gathered.Condense(); all.term != nil {
+			g.node.recent.add(all.term.serial, gathered.Writes)
+		}
 		batch := gathered.Drain(state.NewBatch())
 		batch.Set(raftlog.ProgressKey(g.partition), disk.Encode(&all.progress), nil)
 		if err := state.Commit(batch, pebble.NoSync); err != nil {

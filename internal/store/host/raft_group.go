@@ -84,7 +84,7 @@ func newGroup(n *node, p paddock.Partition, storage *raftlog.Log, stopApplier co
 		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		AsyncStorageWrites: true,
 		MaxSizePerMsg:      entryBytes, MaxInflightMsgs: 256, MaxInflightBytes: 4 * entryBytes,
-		MaxCommittedSizePerReady: 16 * lazyBytes,
+		MaxCommittedSizePerReady: uint64(max(4<<20, 16*n.gatheredBytes())),
 		Logger:                   &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	g.slot.seen.Store(&sighting{g.id, storage.Hard.Term})
@@ -309,7 +309,8 @@ func (g *group) applied(through raftlog.Position, responses []*pb.Message) {
 
 func (g *group) beginTerm() {
 	n := g.node
-	t := &Term{Partition: g.partition, Number: g.log.Hard.Term, Disk: n.disk, group: g}
+	n.termsBegun++
+	t := &Term{Partition: g.partition, Number: g.log.Hard.Term, Disk: n.disk, group: g, serial: n.termsBegun}
 	t.ctx, t.stop = context.WithCancel(n.ctx)
 	t.quorum = quorum{voters: g.otherVoters(), answered: map[uint64]uint64{}}
 	t.quorum.hedge = time.AfterFunc(minHedgeDelay, func() { t.probeVoters(true) })

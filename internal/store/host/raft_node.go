@@ -77,7 +77,8 @@ type node struct {
 	// written is rung when the log has grown.
 	written wait.Bell
 	notekeeping
-	saves saves
+	saves  saves
+	recent *recentWrites
 
 	slots  []slot
 	peers  atomic.Pointer[[]*peer] // by ServerID; nil for this server and removed ones
@@ -115,6 +116,7 @@ type node struct {
 	health
 	// handedOverAt is when this server last gave away a lead that it was fit to keep.
 	handedOverAt tick
+	termsBegun   uint64
 	// announce asks for a report at the end of this turn.
 	announce bool
 	// ownEntry has this server, if it has changed its own address, and heardOf the others that have said so.
@@ -140,6 +142,7 @@ func newNode(h *Host, d *disk.Disk, behind bool, o *order) (*node, error) {
 	if total, _ := d.Usage(); total > 0 {
 		budget = min(budget, total/16)
 	}
+	n.recent = newRecentWrites(int(h.Disk.MemoryBytes / recentShare))
 	n.spareBytes.Store(math.MaxInt64)
 	n.logBytes = int(budget) / partitions
 	for p := range n.slots {

@@ -38,8 +38,10 @@ type Term struct {
 	Undecided atomic.Int64
 
 	group *group
-	ctx   context.Context
-	stop  context.CancelFunc
+	// serial tells it from the node's other terms, in any partition.
+	serial uint64
+	ctx    context.Context
+	stop   context.CancelFunc
 	// The state has all entries up to applied, and none beyond committed.
 	applied, committed atomic.Uint64
 	// waiting means that the backlog has entries that Raft has not been given.
@@ -94,6 +96,14 @@ func (t *Term) Committed() Seq { return Seq(t.committed.Load()) }
 
 // Applied returns the last entry that the state is known to have.
 func (t *Term) Applied() Seq { return Seq(t.applied.Load()) }
+
+// Lookup returns a copy of the key's value in the state, or nil. That is as of Applied, or of a later entry that is committed. The disk must be held.
+func (t *Term) Lookup(key []byte) ([]byte, error) {
+	if value, known := t.group.node.recent.find(t.serial, key); known {
+		return value, nil
+	}
+	return t.Disk.Lookup(key)
+}
 
 // CatchUp returns nil once the state has all that was committed before the call.
 func (t *Term) CatchUp(ctx context.Context) error {

@@ -121,7 +121,7 @@ func (n *node) describeCopy(p paddock.Partition, to *endings) error {
 	}
 	runs, voters, commit := []raftlog.Position{state.Applied}, state.Members.Voters, hard[2]
 	for next := state.Applied.Index + 1; next <= last.Index; {
-		entries, err := log.Read(next, last.Index+1, lazyBytes)
+		entries, err := log.Read(next, last.Index+1, replayedBytes)
 		if err != nil {
 			return fmt.Errorf("%w: partition %d's log has changed or cannot be read: %v", paddock.ErrBusy, p, err)
 		}

@@ -1,11 +1,9 @@
 package raftlog
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
-	"slices"
+	"math/bits"
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -19,90 +17,61 @@ import (
 type Writes []byte
 
 // Append returns w with one more write.
-func (w Writes) Append(key string, value []byte) Writes {
+func (w Writes) Append(key string, value []byte) Writes { return appendWrite(w, key, value) }
+
+// AppendPair is Append for a key that is in bytes.
+func (w Writes) AppendPair(pair KeyValue) Writes { return appendWrite(w, pair.Key, pair.Value) }
+
+func appendWrite[Key string | []byte](w Writes, key Key, value []byte) Writes {
 	w = append(binary.AppendUvarint(w, uint64(len(key))), key...)
 	return append(binary.AppendUvarint(w, uint64(len(value))), value...)
 }
 
+// LengthOf returns what a write adds to Writes.
+func LengthOf(pair KeyValue) int { return fieldLength(pair.Key) + fieldLength(pair.Value) }
+
+func fieldLength(field []byte) int { return (bits.Len(uint(len(field))|1)+6)/7 + len(field) }
+
 // Fill returns w with the iterator's rows from where it stands, until it has limit bytes.
 func (w Writes) Fill(rows *pebble.Iterator, limit int) Writes {
 	for ; rows.Valid() && len(w) < limit; rows.Next() {
-		w = w.Append(string(rows.Key()), rows.Value())
+		w = appendWrite(w, rows.Key(), rows.Value())
 	}
 	return w
+}
+
+// Cut returns the first write and the rest. It reports false if there is no whole one.
+func (w Writes) Cut() (key, value []byte, rest Writes, ok bool) {
+	if key, w, ok = w.cutField(); ok {
+		value, rest, ok = w.cutField()
+	}
+	return key, value, rest, ok
+}
+
+func (w Writes) cutField() (field []byte, rest Writes, ok bool) {
+	length, n := binary.Uvarint(w)
+	if n <= 0 || length > uint64(len(w)-n) {
+		return nil, nil, false
+	}
+	return w[n : n+int(length)], w[n+int(length):], true
 }
 
 // Each visits the writes in order.
 func (w Writes) Each(visit func(key, value []byte) error) error {
 	for len(w) > 0 {
-		var fields [2][]byte
-		for i := range fields {
-			length, n := binary.Uvarint(w)
-			if n <= 0 || length > uint64(len(w)-n) {
-				return fmt.Errorf("a list of writes is cut short: %w", paddock.ErrCorrupt)
-			}
-			fields[i], w = w[n:n+int(length)], w[n+int(length):]
+		key, value, rest, ok := w.Cut()
+		if w = rest; !ok {
+			return fmt.Errorf("a list of writes is cut short: %w", paddock.ErrCorrupt)
 		}
-		if err := visit(fields[0], fields[1]); err != nil {
+		if err := visit(key, value); err != nil {
 			return err
 		}
 	}
 	return nil
 }
-
-// A WriteSet gathers the writes of many entries for one batch.
-//
-// Inserting into Pebble's memtable is the dearest thing that a replica does. So
-// only each key's last write goes in, which for a busy counter is one of hundreds,
-// and the keys go in order, so that each search starts from where the last one ended.
-type WriteSet struct {
-	Writes []KeyValue
-	order  []int32
-}
-
-// A KeyValue is one write.
-type KeyValue struct{ Key, Value []byte }
 
 // HasWrites tells the entries that came from a Term from those that Raft makes for itself.
 func HasWrites(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.GetData()) > 0 }
-
-// Add gathers the writes of the entries.
-func (s *WriteSet) Add(entries []*pb.Entry) error {
-	for _, e := range entries {
-		if !HasWrites(e) {
-			continue
-		}
-		err := Writes(e.GetData()).Each(func(key, value []byte) error {
-			s.Writes, s.order = append(s.Writes, KeyValue{key, value}), append(s.order, int32(len(s.order)))
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Drain moves the writes to the batch.
-func (s *WriteSet) Drain(batch *pebble.Batch) *pebble.Batch {
-	slices.SortFunc(s.order, func(a, b int32) int {
-		return cmp.Or(bytes.Compare(s.Writes[a].Key, s.Writes[b].Key), int(b-a))
-	})
-	var last []byte
-	for _, i := range s.order {
-		switch w := s.Writes[i]; {
-		case bytes.Equal(w.Key, last):
-		case len(w.Value) == 0:
-			batch.Delete(w.Key, nil)
-		default:
-			batch.Set(w.Key, w.Value, nil)
-		}
-		last = s.Writes[i].Key
-	}
-	clear(s.Writes)
-	s.Writes, s.order = s.Writes[:0], s.order[:0]
-	return batch
-}
 
 // Migrated returns what writes of the given format are in paddock.Format.
 func (w Writes) Migrated(from int, rewrite disk.Rewrite) (migrated Writes, _ error) {
