@@ -6,6 +6,7 @@ package boottime
 import (
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -69,6 +70,7 @@ func SinceBoot() time.Duration { return read(unix.CLOCK_BOOTTIME) }
 
 func read(id int32) time.Duration {
 	var t unix.Timespec
-	_ = unix.ClockGettime(id, &t) // fails only for an unknown clock
+	// This fails only for an unknown clock. unix.ClockGettime would wake the runtime's monitor thread: see package rawio.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(id), uintptr(unsafe.Pointer(&t)), 0)
 	return time.Duration(t.Nano())
 }

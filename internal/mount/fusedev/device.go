@@ -16,6 +16,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -106,6 +107,8 @@ type Device struct {
 	raw      syscall.RawConn
 	reader   io.Reader
 	protocol *fuse.ProtocolServer
+	fs       fuse.RawFileSystem
+	logs     bool // each request
 	offered  uint64
 	minor    uint32                                           // of the kernel's protocol
 	judge    atomic.Pointer[func(*fuse.InHeader) fuse.Status] // see JudgeChanges
@@ -135,6 +138,8 @@ type request struct {
 	serial   uint64 // its number in inHand
 	read     time.Time
 	shown    guard.Shown
+	// interrupted is nil unless the request isFrequent. go-fuse has those of the others.
+	interrupted chan struct{}
 }
 
 func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&r.frame[0])) }
@@ -152,7 +157,7 @@ func MountDisk(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOpti
 }
 
 func mount(d *Device, mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
-	d.protocol = fuse.NewProtocolServer(unescaping{fs}, options)
+	d.protocol, d.fs, d.logs = fuse.NewProtocolServer(unescaping{fs}, options), fs, options.Debug
 	d.workers.MaxIdle, d.workers.Start = maxIdleWorkers, d.startWorker
 	d.stopped = make(chan struct{})
 	fd, err := d.attach(mountpoint, options)
@@ -183,7 +188,7 @@ func (d *Device) greet(fd int) error {
 	}
 	greeting := (*fuse.InitIn)(unsafe.Pointer(buffer))
 	d.offered, d.minor = greeting.Flags64(), greeting.Minor
-	d.answer(request{frame: buffer[:n], read: time.Now()}, make([]byte, smallBytes))
+	d.newWorker().answer(request{frame: buffer[:n], read: time.Now()})
 	return nil
 }
 
@@ -194,17 +199,20 @@ func (d *Device) Offers(capability uint64) bool { return d.offered&capability !=
 func (d *Device) AlwaysFlushes() bool { return d.minor < 35 }
 
 // Severed reports whether the kernel has ended the connection. It does so before it fails the calls that are under way.
-func (d *Device) Severed() bool {
-	severed := true
+func (d *Device) Severed() bool { return d.mayHave(unix.POLLERR, true) }
+
+// mayHave polls the device, without waiting.
+func (d *Device) mayHave(event int16, ifClosed bool) bool {
+	has := ifClosed
 	d.raw.Control(func(fd uintptr) {
-		fds := []unix.PollFd{{Fd: int32(fd)}}
-		_, err := unix.Poll(fds, 0)
-		for err == unix.EINTR {
-			_, err = unix.Poll(fds, 0)
+		fds := unix.PollFd{Fd: int32(fd), Events: event}
+		errno := syscall.EINTR
+		for errno == syscall.EINTR {
+			_, _, errno = syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fds)), 1, uintptr(unsafe.Pointer(&unix.Timespec{})), 0, 0, 0)
 		}
-		severed = err != nil || fds[0].Revents&unix.POLLERR != 0
+		has = errno != 0 || fds.Revents&event != 0
 	})
-	return severed
+	return has
 }
 
 // IsDeaf reports whether the kernel has ended the connection, and has taken no notice since. It is known once the guard is done.
@@ -244,6 +252,8 @@ func (d *Device) Serve() error {
 		if err != nil {
 			return err
 		}
+		// The request is served before the next read, which would nearly always find nothing now, and often finds the caller's next by then.
+		runtime.Gosched()
 	}
 }
 
@@ -270,14 +280,31 @@ func (d *Device) dispatch(r request) {
 		r.shown = d.Guard.Pending.Show(r.frame)
 	}
 	h := &held{request: r}
-	d.inHand.add(h)
+	d.inHand.add(h, d.isFrequent(r))
 	d.give(h)
 }
 
+// A worker answers one request at a time.
+type worker struct {
+	*Device
+	scratch []byte
+	// These send a reply. The function is made once, so that a reply allocates nothing.
+	reply []byte
+	shown guard.Shown
+	send  func(fd uintptr)
+}
+
+func (d *Device) newWorker() *worker {
+	w := &worker{Device: d, scratch: make([]byte, smallBytes)}
+	// This fails only if the request was withdrawn, the guard has answered it, or the mount is gone.
+	w.send = func(fd uintptr) { w.shown.Reply(func() { rawio.Call(syscall.SYS_WRITE, fd, w.reply) }) }
+	return w
+}
+
 func (d *Device) startWorker() func(*held) {
-	scratch := make([]byte, smallBytes)
+	w := d.newWorker()
 	return func(h *held) {
-		d.answer(h.request, scratch)
+		w.answer(h.request)
 		d.inHand.remove(h)
 		if h.borrowed != nil { // only now, since inHand shows the frame
 			d.giveBack(h.borrowed)
@@ -323,8 +350,8 @@ func isBulky(opcode uint32) bool {
 	return false
 }
 
-func (d *Device) answer(r request, reply []byte) {
-	opcode, read := r.header().Opcode, r.read
+func (w *worker) answer(r request) {
+	d, reply, opcode, read := w.Device, w.scratch, r.header().Opcode, r.read
 	switch opcode {
 	case opSyncFS:
 		r = asFsyncDir(r, WholeFilesystem)
@@ -332,7 +359,7 @@ func (d *Device) answer(r request, reply []byte) {
 		d.EndSyncs()
 		r = asFsyncDir(r, Unmounting)
 	}
-	if isBulky(r.header().Opcode) {
+	if isBulky(r.header().Opcode) && r.interrupted == nil {
 		borrowed := d.takeLarge()
 		defer d.giveBack(borrowed)
 		reply = borrowed[:]
@@ -345,8 +372,9 @@ func (d *Device) answer(r request, reply []byte) {
 		d.liftTimeout(reply[outHeaderBytes:n])
 	}
 	if n > 0 { // or else it wants no reply
-		// This fails only if the request was withdrawn, the guard has answered it, or the mount is gone.
-		d.raw.Control(func(fd uintptr) { r.shown.Reply(func() { rawio.Call(syscall.SYS_WRITE, fd, reply[:n]) }) })
+		w.reply, w.shown = reply[:n], r.shown
+		d.raw.Control(w.send)
+		w.reply = nil
 	}
 	took := time.Since(read)
 	Durations.add(opcode, took)

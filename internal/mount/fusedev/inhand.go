@@ -41,6 +41,8 @@ type held struct {
 	// done is closed once a write-back has been served, if anybody waits for that.
 	done chan struct{}
 	turn <-chan struct{} // see Device.Turn
+	// isInterrupted says that its channel has been closed.
+	isInterrupted bool
 }
 
 // inHand has the requests that have been read and not answered, numbered in the order of reading.
@@ -49,11 +51,18 @@ type inHand struct {
 	last           uint64
 	oldest, newest *held
 	writeBacks     map[uint64]*held // by the kernel's number
+	// spare has the channels of frequent requests that have ended without an interrupt.
+	spare []chan struct{}
 }
 
-func (in *inHand) add(h *held) {
+func (in *inHand) add(h *held, isFrequent bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	if last := len(in.spare) - 1; isFrequent && last >= 0 {
+		h.interrupted, in.spare = in.spare[last], in.spare[:last]
+	} else if isFrequent {
+		h.interrupted = make(chan struct{})
+	}
 	in.last++
 	if h.serial, h.earlier = in.last, in.newest; in.newest == nil {
 		in.oldest = h
@@ -102,6 +111,25 @@ func (in *inHand) remove(h *held) {
 	if h.done != nil {
 		close(h.done)
 	}
+	if h.interrupted != nil && !h.isInterrupted && len(in.spare) < maxIdleWorkers {
+		in.spare = append(in.spare, h.interrupted)
+	}
+}
+
+// interrupt reports false unless the request is here, and is a frequent one.
+func (in *inHand) interrupt(unique uint64) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for h := in.newest; h != nil; h = h.earlier {
+		if h.interrupted != nil && h.header().Unique == unique {
+			if !h.isInterrupted {
+				h.isInterrupted = true
+				close(h.interrupted)
+			}
+			return true
+		}
+	}
+	return false
 }
 
 // first returns the number of the oldest request that counts, or 0, and that of the last that was read.
@@ -168,12 +196,4 @@ func (r request) name() string {
 }
 
 // queued reports whether the kernel has requests that we have not read.
-func (d *Device) queued() bool {
-	queued := false
-	d.raw.Control(func(fd uintptr) {
-		fds := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
-		_, err := unix.Poll(fds, 0)
-		queued = err != nil || fds[0].Revents&unix.POLLIN != 0
-	})
-	return queued
-}
+func (d *Device) queued() bool { return d.mayHave(unix.POLLIN, false) }

@@ -77,5 +77,11 @@ func (d *Device) handle(r request, reply []byte) (int, fuse.Status) {
 			return 0, status
 		}
 	}
+	switch {
+	case r.interrupted != nil:
+		return d.handleFrequent(r, reply)
+	case r.header().Opcode == opInterrupt && d.inHand.interrupt(inOf[fuse.InterruptIn](r).Unique):
+		return 0, fuse.OK
+	}
 	return d.protocol.HandleRequest([][]byte{r.frame}, [][]byte{reply})
 }
