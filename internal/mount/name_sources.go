@@ -86,7 +86,7 @@ func (fs *filesystem) renamedTo(r *request, found schema.Link) (source proc.Name
 	if call.Number > 0 && !call.IsRename() {
 		return proc.Name{}, true
 	}
-	source, target, known := r.thread().Renamed(call)
+	source, target, known := r.asker().Renamed()
 	if known && target.Last != found.Name || !r.asker().Stack().Renames() {
 		return proc.Name{}, true
 	}

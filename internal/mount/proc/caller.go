@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,10 +31,12 @@ type Caller struct {
 	Files  Files
 
 	mu            sync.Mutex
-	call          *Call
+	call          Call
+	hasCall       bool
 	unread        bool // its call could not be read
 	stack         Stack
 	status, users []byte
+	renamed       atomic.Pointer[[2]Name]
 }
 
 // callPatience is how long a caller may take to fall asleep, for a question that has a safe answer without it.
@@ -48,13 +51,13 @@ func (c *Caller) AwaitCall(patience time.Duration) (_ Call, known bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for tries, slept := 0, time.Duration(0); c.call == nil; tries++ {
+	for tries, slept := 0, time.Duration(0); !c.hasCall; tries++ {
 		switch text, err := c.Files.Read(c.Thread, "syscall"); {
 		case errors.Is(err, os.ErrPermission):
-			c.call, c.unread = &Call{Number: Hidden}, true
+			c.call, c.hasCall, c.unread = Call{Number: Hidden}, true, true
 		case !bytes.HasPrefix(text, []byte("running")):
 			call, ok := parseCall(text)
-			c.call, c.unread = &call, !ok
+			c.call, c.hasCall, c.unread = call, true, !ok
 		case tries < yields:
 			unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0) // we may have taken its processor
 		case slept >= patience:
@@ -64,7 +67,7 @@ func (c *Caller) AwaitCall(patience time.Duration) (_ Call, known bool) {
 			slept += time.Millisecond
 		}
 	}
-	return *c.call, true
+	return c.call, true
 }
 
 // Call is AwaitCall for a question that has a safe answer if the Number is negative.

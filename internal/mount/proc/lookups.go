@@ -47,10 +47,8 @@ func (c *Caller) PurposeOf(name string) (_ Purpose, source string) {
 			return ToUnlink, ""
 		}
 	case call.Number == unix.SYS_RENAMEAT2 && uint32(call.Args[4])&^unix.RENAME_NOREPLACE == 0:
-		if c.Thread.endsIn(call.Args[3]) != name {
-			break
-		}
-		if source = c.Thread.endsIn(call.Args[1]); source != "" && source != name && c.Stack().looksUpFor("_rename") {
+		from, to, _ := c.Renamed()
+		if source = from.Last; to.Last == name && source != "" && source != name && !from.slashed && !to.slashed && c.Stack().looksUpFor("_rename") {
 			return ToBeReplaced, source
 		}
 	}
@@ -63,7 +61,7 @@ func (c *Caller) RenamesWithin(name string) (target string, ok bool) {
 	if call.Number != unix.SYS_RENAMEAT2 || uint32(call.Args[4])&^unix.RENAME_NOREPLACE != 0 {
 		return "", false
 	}
-	from, to, seen := c.Thread.Renamed(call)
+	from, to, seen := c.Renamed()
 	if !seen || from.slashed || to.slashed || from.Last != name || to.Last == name || from.dir != to.dir || from.from != to.from {
 		return "", false
 	}

@@ -56,6 +56,11 @@ func (g *gate) enter() bool {
 		return false
 	}
 	select {
+	case g.admitted <- struct{}{}: // with no timer
+		return true
+	default:
+	}
+	select {
 	case g.admitted <- struct{}{}:
 		return true
 	case <-time.After(deadlockLooks * deadlockPause):

@@ -46,25 +46,32 @@ type Name struct {
 	slashed bool
 }
 
-// Renamed returns the names of the rename that the thread waits in.
-func (t Thread) Renamed(call Call) (source, target Name, ok bool) {
+// Renamed returns the names of the rename that the caller waits in.
+func (c *Caller) Renamed() (source, target Name, ok bool) {
 	const sysRenameI386 = 38
+	call := c.Call()
 	if !call.IsRename() {
 		return source, target, false
 	}
 	if call.Number == sysRenameI386 {
 		call = Call{sysRename, call.Args}.modern()
 	}
-	if source, ok = t.readName(call.Args[0], call.Args[1]); ok {
-		target, ok = t.readName(call.Args[2], call.Args[3])
+	names := c.renamed.Load()
+	if names == nil {
+		paths, ok := c.Thread.readPaths(call.Args[1], call.Args[3])
+		if !ok {
+			return source, target, false
+		}
+		names = &[2]Name{nameOf(call.Args[0], paths[0]), nameOf(call.Args[2], paths[1])}
+		c.renamed.Store(names)
 	}
-	return source, target, ok
+	return names[0], names[1], true
 }
 
 // PlainRename returns the names of the caller's rename, unless that has flags.
 func (c *Caller) PlainRename() (source, target Name, ok bool) {
 	if call := c.Call(); call.Number != unix.SYS_RENAMEAT2 || uint32(call.Args[4]) == 0 {
-		return c.Thread.Renamed(call)
+		return c.Renamed()
 	}
 	return source, target, false
 }
@@ -83,8 +90,12 @@ func (c *Caller) Named() (_ Name, ok bool) {
 
 func (t Thread) readName(from, address uint64) (Name, bool) {
 	text, ok := t.readPath(address)
-	dir, last := filepath.Split(strings.TrimRight(text, "/"))
-	return Name{last, dir, int32(from), strings.HasSuffix(text, "/")}, ok
+	return nameOf(from, text), ok
+}
+
+func nameOf(from uint64, path string) Name {
+	dir, last := filepath.Split(strings.TrimRight(path, "/"))
+	return Name{last, dir, int32(from), strings.HasSuffix(path, "/")}
 }
 
 // ParentOf is AccessTarget for the directory that has the name.
@@ -119,21 +130,36 @@ func (t Thread) open(dir int32, path string, flags uint64) (fd int, err error) {
 	return unix.Openat2(start, path, &how)
 }
 
-// readPath reads a page at a time, since the one after the path may not be mapped.
 func (t Thread) readPath(address uint64) (string, bool) {
+	paths, ok := t.readPaths(address)
+	return paths[0], ok
+}
+
+// readPaths reads a part of each at once. No part crosses into another page, since the one after a path may not be mapped.
+func (t Thread) readPaths(addresses ...uint64) (_ []string, ok bool) {
+	const usualBytes = 256
 	page := uint64(os.Getpagesize())
-	for path := []byte{}; len(path) < unix.PathMax; {
-		next := address + uint64(len(path))
-		part := make([]byte, page-next%page)
-		if !t.readMemory(next, part) {
-			break
+	paths, ended := make([]string, len(addresses)), make([]bool, len(addresses))
+	for most := uint64(usualBytes); slices.Contains(ended, false); most = page {
+		var parts []unix.RemoteIovec
+		length := 0
+		for i, address := range addresses {
+			next, n := address+uint64(len(paths[i])), 0
+			if !ended[i] {
+				n = int(min(page-next%page, most))
+			}
+			parts, length = append(parts, unix.RemoteIovec{Base: uintptr(next), Len: n}), length+n
 		}
-		last, _, ended := bytes.Cut(part, []byte{0})
-		if path = append(path, last...); ended {
-			return string(path), true
+		text, _ := t.readParts(length, parts)
+		for i, part := range parts {
+			if len(text) < part.Len || !ended[i] && len(paths[i]) >= unix.PathMax {
+				return make([]string, len(addresses)), false
+			}
+			last, _, ends := bytes.Cut(text[:part.Len], []byte{0})
+			paths[i], ended[i], text = paths[i]+string(last), ended[i] || ends, text[part.Len:]
 		}
 	}
-	return "", false
+	return paths, true
 }
 
 // A PathCall is an open, a stat or an access, with its path.

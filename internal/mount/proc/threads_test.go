@@ -4,7 +4,10 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
+	"strings"
 	"testing"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -52,4 +55,41 @@ func TestOnlyACallerWithCapabilitiesHasItsUserNamespaceRead(t *testing.T) {
 		}
 	}()
 	<-done
+}
+
+func TestAKeptFileStaysOpenUntilItsLastReaderIsDone(t *testing.T) {
+	ts, file := NewThreads(), procFile{Thread(os.Getpid()), statusFile}
+	if _, err := ts.read(file, readPlainly); err != nil {
+		t.Fatal(err)
+	}
+	f, _ := ts.files.Get(file)
+	f.use()
+	ts.Close()
+	if text, err := readPlainly.from(f.fd); field(text, "Pid") != strconv.Itoa(os.Getpid()) {
+		t.Errorf("a file that is in use gives %q and %v", text, err)
+	}
+	if f.letGo(); f.use() {
+		t.Error("a file that has been closed can be used")
+	}
+}
+
+func TestPathsAreReadUpToTheEdgeOfTheirMemory(t *testing.T) {
+	page := os.Getpagesize()
+	memory, err := unix.Mmap(-1, 0, 3*page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil || unix.Mprotect(memory[2*page:], unix.PROT_NONE) != nil {
+		t.Fatal(err)
+	}
+	defer unix.Munmap(memory)
+	put := func(at int, text string) uint64 {
+		copy(memory[at:2*page], text)
+		return uint64(uintptr(unsafe.Pointer(&memory[at])))
+	}
+	long, self := strings.Repeat("long/", 200), Thread(os.Getpid())
+	across, atEdge := put(page-300, long+"\x00"), put(2*page-5, "edge\x00")
+	if paths, ok := self.readPaths(atEdge, across); !ok || paths[0] != "edge" || paths[1] != long {
+		t.Errorf("the paths are %q", paths)
+	}
+	if paths, ok := self.readPaths(across, put(2*page-5, "edges")); ok {
+		t.Errorf("a path that has no end gives %q", paths)
+	}
 }
