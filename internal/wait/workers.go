@@ -7,13 +7,14 @@ import "sync"
 // The one that finished last gets the next task, so a few stacks stay in the processor's cache.
 // A shared channel would take them all in turn.
 type Workers[Task any] struct {
-	// MaxIdle is how many may wait for a task.
+	// MaxIdle is how many may wait for a task, unless more than that are busy. Then as many may wait as are busy, since tasks end in waves.
 	MaxIdle int
 	// Start is called by each new worker, and returns the function with which it does its tasks.
 	Start func() func(Task)
 
 	mu      sync.Mutex
 	idle    []chan Task
+	busy    int
 	closed  bool
 	running sync.WaitGroup
 }
@@ -21,6 +22,7 @@ type Workers[Task any] struct {
 // Give has an idle worker do the task, or a new one. It never waits.
 func (w *Workers[Task]) Give(task Task) {
 	w.mu.Lock()
+	w.busy++
 	if last := len(w.idle) - 1; last >= 0 {
 		next := w.idle[last]
 		w.idle = w.idle[:last]
@@ -49,7 +51,7 @@ func (w *Workers[Task]) hire(first Task) {
 func (w *Workers[Task]) rest(next chan Task) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.closed || len(w.idle) >= w.MaxIdle {
+	if w.busy--; w.closed || len(w.idle) >= max(w.MaxIdle, w.busy) {
 		return false
 	}
 	w.idle = append(w.idle, next)

@@ -47,3 +47,30 @@ func TestTheWorkerThatFinishedLastGetsTheNextTask(t *testing.T) {
 		}
 	})
 }
+
+func TestAWaveOfTasksBesideManyOthersHiresNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hired atomic.Int32
+		workers := wait.Workers[chan struct{}]{MaxIdle: 2, Start: func() func(chan struct{}) {
+			hired.Add(1)
+			return func(end chan struct{}) { <-end }
+		}}
+		defer workers.Close()
+		give := func(tasks int) chan struct{} {
+			end := make(chan struct{})
+			for range tasks {
+				workers.Give(end)
+			}
+			synctest.Wait()
+			return end
+		}
+		defer close(give(50))
+		for range 3 {
+			close(give(50))
+			synctest.Wait()
+		}
+		if hired.Load() != 100 {
+			t.Errorf("%d workers were hired for 100 tasks at once", hired.Load())
+		}
+	})
+}
