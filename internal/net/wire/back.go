@@ -34,6 +34,6 @@ func (c *Client) hear(l *link, h header, body payload) {
 		return
 	}
 	if s := c.hearer.Load(); s != nil {
-		s.run(l.ctx, Peer{Name: c.addr, Role: paddock.RoleServer}, h.method, body)
+		s.run(l.ctx, Peer{Name: c.addr, Role: paddock.RoleServer}, s.method(h.method), body)
 	}
 }

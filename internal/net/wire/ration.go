@@ -41,6 +41,8 @@ type Limits struct {
 type ration struct {
 	// awaitCheck waits for the next check, and reports whether processors are short.
 	awaitCheck func() bool
+	// proceed is given each ticket whose wait has ended. It is called without the lock, and must not wait.
+	proceed func(*ticket)
 
 	mu sync.Mutex
 	Limits
@@ -54,6 +56,9 @@ type ration struct {
 	// served is the greatest start of a call that has begun.
 	served  int64
 	waiting tickets
+	// queued counts the tickets that have ever had to wait.
+	queued uint64
+	drains []*drain
 	// checking is nil unless check runs, and is closed when that ends.
 	checking chan struct{}
 }
@@ -67,15 +72,26 @@ type share struct {
 
 // A ticket is a rationed call.
 type ticket struct {
-	from   *share
-	start  int64
-	units  int
-	span   uint64
-	turn   chan struct{} // nil unless it has had to wait
-	waited time.Duration
+	task  *task
+	from  *share
+	start int64
+	units int
+	span  uint64
+	// These are zero unless it has had to wait. The place is in the order of arrival.
+	place    uint64
+	queuedAt time.Time
 }
 
-func newRation() *ration { return &ration{awaitCheck: awaitCheck} }
+// A drain waits for the tickets that are left of those up to a place.
+type drain struct {
+	through uint64
+	left    int
+	done    chan struct{}
+}
+
+func newRation(proceed func(*ticket)) *ration {
+	return &ration{awaitCheck: awaitCheck, proceed: proceed}
+}
 
 func awaitCheck() bool {
 	time.Sleep(checkPause)
@@ -90,11 +106,11 @@ func (s *Server) Ration(limits Limits, ids ...uint16) {
 	s.ration.mu.Lock()
 	s.ration.Limits = limits
 	s.ration.mu.Unlock()
-	s.changeMethods(func(methods map[uint16]method) {
+	s.changeMethods(func(methods map[uint16]*method) {
 		for _, id := range ids {
-			m := methods[id]
+			m := *methods[id]
 			m.rationed = true
-			methods[id] = m
+			methods[id] = &m
 		}
 	})
 }
@@ -104,54 +120,48 @@ func (s *Server) AwaitQueued(ctx context.Context) bool { return s.ration.awaitQu
 
 func (r *ration) awaitQueued(ctx context.Context) bool {
 	r.mu.Lock()
-	queued := slices.Clone(r.waiting)
-	r.mu.Unlock()
-	for _, t := range queued {
-		select {
-		case <-t.turn:
-		case <-ctx.Done():
-			return false
-		}
+	if len(r.waiting) == 0 {
+		r.mu.Unlock()
+		return true
 	}
-	return true
+	d := &drain{r.queued, len(r.waiting), make(chan struct{})}
+	r.drains = append(r.drains, d)
+	r.mu.Unlock()
+	select {
+	case <-d.done:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
-func (m method) isRationedFor(caller Peer) bool {
-	return m.rationed && caller.Role != paddock.RoleServer
+func (m *method) isRationedFor(peer Peer) bool {
+	return m.rationed && peer.Role != paddock.RoleServer
 }
 
-// begin waits for the call's turn. End must follow.
-func (r *ration) begin(from *share, requestBytes int) *ticket {
-	t := &ticket{from: from, units: 1 + requestBytes/unitBytes}
+// begin reports whether the call may begin at once. If not, proceed is given the ticket when it may. End must follow either way.
+func (r *ration) begin(t *ticket, from *share, requestBytes int) (atOnce bool) {
+	t.from, t.units = from, 1+requestBytes/unitBytes
 	r.mu.Lock()
+	defer r.unlockAndLetIn()
 	t.start = max(from.next, r.served-savedUnits)
 	from.next = t.start + int64(t.units)
 	if from.calls++; from.calls == 1 {
 		r.callers++
 	}
-	if len(r.waiting) == 0 && r.hasRoom() {
+	if atOnce = len(r.waiting) == 0 && r.hasRoom(); atOnce {
 		r.count(t)
 	} else {
-		t.turn = make(chan struct{})
+		r.queued++
+		t.place, t.queuedAt = r.queued, time.Now()
 		heap.Push(&r.waiting, t)
-		r.letIn()
 	}
-	if r.checking == nil && r.isBusy() {
-		r.checking, r.spanBegan = make(chan struct{}), time.Now()
-		go r.check()
-	}
-	r.mu.Unlock()
-	if t.turn != nil {
-		queued := time.Now()
-		<-t.turn
-		t.waited = time.Since(queued)
-	}
-	return t
+	return atOnce
 }
 
 func (r *ration) end(t *ticket, replyBytes int) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlockAndLetIn()
 	t.from.next += int64(replyBytes / unitBytes)
 	if t.from.calls--; t.from.calls == 0 {
 		r.callers--
@@ -162,7 +172,6 @@ func (r *ration) end(t *ticket, replyBytes int) {
 	case r.span - 1:
 		r.older -= t.units
 	}
-	r.letIn()
 }
 
 func (r *ration) isBusy() bool { return r.recent+r.older >= r.floor() }
@@ -175,12 +184,32 @@ func (r *ration) count(t *ticket) {
 	t.span, r.served, r.recent = r.span, max(r.served, t.start), r.recent+t.units
 }
 
-func (r *ration) letIn() {
+// unlockAndLetIn ends every change. So a ticket waits only while there is no room, and check then runs.
+func (r *ration) unlockAndLetIn() {
+	let := make([]*ticket, 0, 4)
 	for len(r.waiting) > 0 && r.hasRoom() {
 		t := heap.Pop(&r.waiting).(*ticket)
 		r.count(t)
-		close(t.turn)
+		r.drains = slices.DeleteFunc(r.drains, func(d *drain) bool { return d.endsWith(t) })
+		let = append(let, t)
 	}
+	if r.checking == nil && r.isBusy() {
+		r.checking, r.spanBegan = make(chan struct{}), time.Now()
+		go r.check()
+	}
+	r.mu.Unlock()
+	for _, t := range let {
+		r.proceed(t)
+	}
+}
+
+func (d *drain) endsWith(t *ticket) bool {
+	if t.place <= d.through {
+		if d.left--; d.left == 0 {
+			close(d.done)
+		}
+	}
+	return d.left == 0
 }
 
 // check runs only while the floor could bind, so a server at ease has no timer.
@@ -196,12 +225,11 @@ func (r *ration) check() {
 		} else if len(r.waiting) > 0 {
 			r.limit = min(max(r.limit, r.floor())*9/8+1, r.Most)
 		}
-		r.letIn()
-		if more = r.isBusy(); !more {
+		if more = r.isBusy() || len(r.waiting) > 0; !more {
 			close(r.checking)
 			r.checking = nil
 		}
-		r.mu.Unlock()
+		r.unlockAndLetIn()
 	}
 }
 

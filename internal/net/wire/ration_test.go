@@ -19,7 +19,8 @@ type rationTest struct {
 
 func withRation(t *testing.T, limits Limits, test func(*testing.T, *rationTest)) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rationTest{ration: newRation(), isShort: make(chan bool)}
+		r := &rationTest{isShort: make(chan bool)}
+		r.ration = newRation(r.noteBegun)
 		r.Limits, r.awaitCheck = limits, func() bool { return <-r.isShort }
 		test(t, r)
 		for len(r.begun) > 0 {
@@ -31,14 +32,17 @@ func withRation(t *testing.T, limits Limits, test func(*testing.T, *rationTest))
 
 func (r *rationTest) call(from *share, calls, bytes int) {
 	for range calls {
-		go func() {
-			turn := r.begin(from, bytes)
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			r.begun = append(r.begun, turn)
-		}()
+		if t := new(ticket); r.begin(t, from, bytes) {
+			r.noteBegun(t)
+		}
 	}
 	synctest.Wait()
+}
+
+func (r *rationTest) noteBegun(t *ticket) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.begun = append(r.begun, t)
 }
 
 func (r *rationTest) endOldest() *share {
@@ -135,8 +139,8 @@ func TestCallsThatWaitForSomethingElseHoldUpTheQueueOnlyBriefly(t *testing.T) {
 
 func TestOnlyTheChosenMethodsQueueAndNeverForAServer(t *testing.T) {
 	s := NewServer(nil)
-	s.register(1, method{})
-	s.register(2, method{})
+	s.register(1, &method{})
+	s.register(2, &method{})
 	s.Ration(Limits{1, 0, 1, time.Second}, 1)
 	methods, mount := *s.methods.Load(), Peer{Role: paddock.RoleMount}
 	if !methods[1].isRationedFor(mount) || methods[2].isRationedFor(mount) || methods[1].isRationedFor(Peer{Role: paddock.RoleServer}) {

@@ -29,6 +29,7 @@ type Served struct {
 	Request, Reply reflect.Type
 }
 
+// A method is never changed once a server has it.
 type method struct {
 	Served
 	run      func(context.Context, []byte) (Message, error)
@@ -52,20 +53,20 @@ type Server struct {
 	Incompatible func(Peer, error)
 
 	registering sync.Mutex
-	methods     atomic.Pointer[map[uint16]method]
+	methods     atomic.Pointer[map[uint16]*method]
 	ration      *ration
 	connections atomic.Uint32
 }
 
 // NewServer returns a server with no methods.
 func NewServer(network Network) *Server {
-	s := &Server{network: network, ration: newRation()}
-	s.methods.Store(&map[uint16]method{})
+	s := &Server{network: network, ration: newRation(func(t *ticket) { t.task.from.workers.Give(t.task) })}
+	s.methods.Store(&map[uint16]*method{})
 	return s
 }
 
-func (s *Server) register(id uint16, m method) {
-	s.changeMethods(func(methods map[uint16]method) {
+func (s *Server) register(id uint16, m *method) {
+	s.changeMethods(func(methods map[uint16]*method) {
 		if other, taken := methods[id]; taken {
 			panic(fmt.Sprintf("wire: %s and %s share the id %d", other.Name, m.Name, id))
 		}
@@ -73,7 +74,7 @@ func (s *Server) register(id uint16, m method) {
 	})
 }
 
-func (s *Server) changeMethods(change func(map[uint16]method)) {
+func (s *Server) changeMethods(change func(map[uint16]*method)) {
 	s.registering.Lock()
 	defer s.registering.Unlock()
 	methods := maps.Clone(*s.methods.Load())
@@ -93,7 +94,7 @@ func (s *Server) Methods() (list []Served) {
 // Serve answers connections until ctx ends. It closes the listener, and returns once every handler has.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	defer s.ration.awaitRest()
-	workers := &wait.Workers[func()]{MaxIdle: maxIdleWorkers, Start: func() func(func()) { return func(task func()) { task() } }}
+	workers := &wait.Workers[*task]{MaxIdle: maxIdleWorkers, Start: func() func(*task) { return s.answer }}
 	defer workers.Close()
 	var connections sync.WaitGroup
 	defer connections.Wait()
@@ -111,7 +112,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	}
 }
 
-func (s *Server) serveConnection(serving context.Context, conn net.Conn, workers *wait.Workers[func()]) {
+func (s *Server) serveConnection(serving context.Context, conn net.Conn, workers *wait.Workers[*task]) {
 	handshake, cancel := context.WithTimeout(serving, handshakeTimeout)
 	peer, err := s.network.Identify(handshake, conn)
 	cancel()
@@ -122,10 +123,9 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn, workers
 	if network, ok := s.network.(Detourer); ok && network.PassOn(serving, conn) {
 		return
 	}
-	numbered := context.WithValue(serving, serialKey{}, s.connections.Add(1))
-	l := newLink(context.WithValue(numbered, peerKey{}, peer), conn)
-	connection := context.WithValue(l.ctx, connectionKey{}, l.ctx)
-	calls, noticed := newUnderWay(), context.WithValue(l.ctx, backKey{}, (*Back)(l))
+	from := newCaller(serving, conn, peer, s.connections.Add(1), workers)
+	defer from.tasks.Wait() // so that none is left in the queue when the workers go
+	l, noticed := from.link, context.WithValue(from.link.ctx, backKey{}, (*Back)(from.link))
 	for {
 		h, body, err := l.receive(s.wantsBuffer)
 		if err != nil {
@@ -145,74 +145,86 @@ func (s *Server) serveConnection(serving context.Context, conn net.Conn, workers
 		case h.kind == kindPing:
 			l.post(header{kind: kindPong}, &Empty{})
 		case h.kind == kindNotice && h.method == cancelMethod:
-			calls.cancel(h.number)
+			from.cancel(h.number)
 		case h.kind == kindNotice:
-			s.run(noticed, peer, h.method, body)
+			s.run(noticed, peer, s.method(h.method), body)
 		default:
-			ctx, end, ok := calls.admit(connection, h, len(body.bytes), s.allows(peer, h.method))
-			if !ok {
-				body.buffer.Free()
-				queueReply(l, h, nil, paddock.ErrBusy)
-				l.flushLater()
-				continue
-			}
-			workers.Give(func() {
-				defer end()
-				s.answer(ctx, l, calls, h, body)
-				l.flushNow()
-			})
+			s.accept(&task{from: from, header: h, method: s.method(h.method), body: body})
 		}
 	}
 }
 
-// answer runs a call, and queues its reply.
-func (s *Server) answer(ctx context.Context, l *link, calls *underWay, h header, body payload) {
-	m := (*s.methods.Load())[h.method]
-	if m.bulky {
-		select {
-		case calls.bulkReplies <- struct{}{}:
-			defer func() { <-calls.bulkReplies }()
-		case <-ctx.Done():
-			body.buffer.Free()
-			queueReply(l, h, nil, paddock.ErrBusy)
-			return
-		}
+// accept does not wait for room or for a turn, since renewals and cancellations come over the same connection.
+func (s *Server) accept(t *task) {
+	switch {
+	case !t.from.admit(t):
+		t.refuse()
+		t.from.link.flushLater()
+	case !t.tryTakeRoom() || s.mayBegin(t):
+		t.from.workers.Give(t)
 	}
-	var message Message
-	var err error
-	if peer := PeerOf(ctx); m.isRationedFor(peer) {
-		message, err = s.runInTurn(ctx, peer, &calls.share, h.method, body)
-	} else {
-		message, err = s.run(ctx, peer, h.method, body)
+}
+
+// mayBegin reports false if the task has joined the ration's queue, which will give it to a worker. The caller must then leave it alone.
+func (s *Server) mayBegin(t *task) bool {
+	if !t.method.isRationedFor(t.from.peer) {
+		return true
 	}
-	queueReply(l, h, message, err)
+	t.ticket.task = t
+	return s.ration.begin(&t.ticket, &t.from.share, len(t.body.bytes))
+}
+
+// answer runs a call, and sends its reply.
+func (s *Server) answer(t *task) {
+	switch {
+	case t.hasRoom:
+		s.runInTurn(t)
+	case !t.awaitRoom():
+		t.refuse()
+	case s.mayBegin(t):
+		s.runInTurn(t)
+	default:
+		return
+	}
+	t.giveRoomBack()
+	t.from.link.flushNow()
+	t.from.remove(t)
 }
 
 // runInTurn does not begin a call that was given up while it waited.
-func (s *Server) runInTurn(ctx context.Context, peer Peer, from *share, id uint16, body payload) (reply Message, _ error) {
-	t := s.ration.begin(from, len(body.bytes))
-	defer func() { s.ration.end(t, sizeOf(reply)) }()
-	if t.turn != nil && s.Queued != nil {
-		s.Queued(t.waited)
+func (s *Server) runInTurn(t *task) {
+	hasWaited := !t.ticket.queuedAt.IsZero()
+	if hasWaited && s.Queued != nil {
+		s.Queued(time.Since(t.ticket.queuedAt))
 	}
-	if t.turn != nil && ctx.Err() != nil {
-		body.buffer.Free()
-		return nil, paddock.ErrBusy
+	var reply Message
+	var err error
+	if hasWaited && t.ctx.Err() != nil {
+		t.body.buffer.Free()
+		err = paddock.ErrBusy
+	} else {
+		reply, err = s.run(t.ctx, t.from.peer, t.method, t.body)
 	}
-	return s.run(ctx, peer, id, body)
+	if t.ticket.task != nil {
+		s.ration.end(&t.ticket, sizeOf(reply))
+	}
+	t.reply(reply, err)
 }
 
-func (s *Server) allows(peer Peer, id uint16) bool {
-	return (*s.methods.Load())[id].Roles&peer.Role != 0
+// method returns one that no role may call, and that has no handler, if none has that id.
+func (s *Server) method(id uint16) *method {
+	if m := (*s.methods.Load())[id]; m != nil {
+		return m
+	}
+	return &method{Served: Served{Method: Method[Empty, Empty]{ID: id}}}
 }
 
-func (s *Server) wantsBuffer(h header) bool { return (*s.methods.Load())[h.method].buffered }
+func (s *Server) wantsBuffer(h header) bool { return s.method(h.method).buffered }
 
-func (s *Server) run(ctx context.Context, peer Peer, id uint16, body payload) (_ Message, err error) {
+func (s *Server) run(ctx context.Context, peer Peer, m *method, body payload) (_ Message, err error) {
 	defer body.buffer.Free()
-	m, ok := (*s.methods.Load())[id]
-	if !ok {
-		return nil, fmt.Errorf("method %d is %w", id, paddock.ErrNotServed)
+	if m.run == nil {
+		return nil, fmt.Errorf("method %d is %w", m.ID, paddock.ErrNotServed)
 	}
 	if s.Observe != nil {
 		defer func(start time.Time) { s.Observe(m.Name, peer, time.Since(start), err) }(time.Now())
@@ -221,21 +233,9 @@ func (s *Server) run(ctx context.Context, peer Peer, id uint16, body payload) (_
 		return nil, fmt.Errorf("%s by %s: %w", m.Name, peer.Name, paddock.ErrDenied)
 	}
 	if s.Admit != nil {
-		if err := s.Admit(peer, id); err != nil {
+		if err := s.Admit(peer, m.ID); err != nil {
 			return nil, err
 		}
 	}
 	return m.run(ctx, body.bytes)
-}
-
-func queueReply(l *link, call header, message Message, err error) {
-	if err == nil {
-		err = l.queue(l.ctx, header{kindReply, call.method, call.number}, message)
-	}
-	if reply, ok := message.(buffered); ok {
-		reply.buffer().Free()
-	}
-	if err != nil {
-		l.queue(l.ctx, header{kindFailure, call.method, call.number}, failureOf(err))
-	}
 }

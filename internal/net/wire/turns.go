@@ -10,8 +10,6 @@ import (
 // Connections that share a lane also share its turn.
 type Turns struct{ lanes [64]sync.Mutex }
 
-type serialKey struct{}
-
 // Lock locks mu, for the handler whose context that is.
 func (t *Turns) Lock(ctx context.Context, mu interface {
 	Lock()
@@ -26,11 +24,11 @@ func (t *Turns) Lock(ctx context.Context, mu interface {
 
 // Take waits until no other call of the handler's connection has the turn.
 func (t *Turns) Take(ctx context.Context) (release func()) {
-	serial, ok := ctx.Value(serialKey{}).(uint32)
-	if !ok {
+	from := callerOf(ctx)
+	if from == nil {
 		return func() {}
 	}
-	lane := &t.lanes[serial%uint32(len(t.lanes))]
+	lane := &t.lanes[from.serial%uint32(len(t.lanes))]
 	lane.Lock()
 	return lane.Unlock
 }

@@ -2,8 +2,11 @@ package wire
 
 import (
 	"context"
+	"net"
 	"sync"
 	"time"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -26,69 +29,88 @@ type load struct{ calls, bytes int }
 
 func (l load) plus(calls, bytes int) load { return load{l.calls + calls, l.bytes + bytes} }
 
-// underWay has the calls of one connection that a server has admitted, and not yet answered.
-type underWay struct {
-	mu       sync.Mutex
-	total    load
-	byMethod map[uint16]load
-	cancels  map[uint32]context.CancelFunc // by call number
-	share    share
+// A caller is an accepted connection, and its calls that the server has admitted and not yet answered.
+type caller struct {
+	peer    Peer
+	serial  uint32
+	link    *link
+	workers *wait.Workers[*task]
+	tasks   sync.WaitGroup
+	share   share
 	// bulkReplies holds a value for each call that may have a reply of file data in memory.
 	bulkReplies chan struct{}
+
+	mu       sync.Mutex
+	total    load
+	byMethod map[uint16]load               // of those that the peer may call
+	cancels  map[uint32]context.CancelFunc // by call number
 }
 
-func newUnderWay() *underWay {
-	return &underWay{byMethod: map[uint16]load{}, cancels: map[uint32]context.CancelFunc{},
+type callerKey struct{}
+
+func newCaller(serving context.Context, conn net.Conn, peer Peer, serial uint32, workers *wait.Workers[*task]) *caller {
+	c := &caller{peer: peer, serial: serial, workers: workers, byMethod: map[uint16]load{}, cancels: map[uint32]context.CancelFunc{},
 		bulkReplies: make(chan struct{}, maxBulkRepliesPerConnection)}
+	c.link = newLink(context.WithValue(serving, callerKey{}, c), conn)
+	return c
 }
 
-// admit returns the context for a call's handler and a function that ends the call, or false if there is no room.
-func (u *underWay) admit(connection context.Context, h header, bytes int, hasReserve bool) (_ context.Context, end func(), ok bool) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	own := u.byMethod[h.method].plus(1, bytes)
-	fitsBytes := u.total.bytes < maxBytesPerConnection
-	fitsShared := fitsBytes && u.total.calls < maxCallsPerConnection
-	fitsReserve := hasReserve && own.calls <= reservedCallsPerMethod && (fitsBytes || own.bytes <= reservedBytesPerMethod)
+// callerOf returns nil unless ctx is a handler's.
+func callerOf(ctx context.Context) *caller {
+	c, _ := ctx.Value(callerKey{}).(*caller)
+	return c
+}
+
+// admit gives the task its context, or reports false if there is no room. Remove must follow.
+func (c *caller) admit(t *task) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	own := c.byMethod[t.method.ID].plus(1, len(t.body.bytes))
+	fitsBytes := c.total.bytes < maxBytesPerConnection
+	fitsShared := fitsBytes && c.total.calls < maxCallsPerConnection
+	fitsReserve := c.mayCall(t.method) && own.calls <= reservedCallsPerMethod && (fitsBytes || own.bytes <= reservedBytesPerMethod)
 	if !fitsShared && !fitsReserve {
-		return nil, nil, false
+		return false
 	}
-	ctx, cancel := context.WithCancel(connection)
-	u.total, u.byMethod[h.method], u.cancels[h.number] = u.total.plus(1, bytes), own, cancel
-	return ctx, func() {
-		cancel()
-		u.remove(h, bytes)
-	}, true
+	t.ctx, t.cancel = context.WithCancel(c.link.ctx)
+	c.cancels[t.header.number] = t.cancel
+	c.count(t.method, 1, len(t.body.bytes))
+	c.tasks.Add(1)
+	return true
 }
 
-func (u *underWay) remove(h header, bytes int) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.total = u.total.plus(-1, -bytes)
-	u.byMethod[h.method] = u.byMethod[h.method].plus(-1, -bytes)
-	if u.byMethod[h.method].calls == 0 {
-		delete(u.byMethod, h.method)
-	}
-	delete(u.cancels, h.number)
+func (c *caller) remove(t *task) {
+	defer c.tasks.Done()
+	t.cancel()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.count(t.method, -1, -len(t.body.bytes))
+	delete(c.cancels, t.header.number)
 }
 
-// cancel ends the context of a call whose caller has given up. It may have been answered already.
-func (u *underWay) cancel(number uint32) {
-	u.mu.Lock()
-	cancel := u.cancels[number]
-	u.mu.Unlock()
+func (c *caller) count(m *method, calls, bytes int) {
+	if c.total = c.total.plus(calls, bytes); c.mayCall(m) {
+		c.byMethod[m.ID] = c.byMethod[m.ID].plus(calls, bytes)
+	}
+}
+
+func (c *caller) mayCall(m *method) bool { return m.Roles&c.peer.Role != 0 }
+
+// cancel ends the context of a call that has been given up. It may have been answered already.
+func (c *caller) cancel(number uint32) {
+	c.mu.Lock()
+	cancel := c.cancels[number]
+	c.mu.Unlock()
 	if cancel != nil {
 		time.AfterFunc(cancelGrace, cancel)
 	}
 }
 
-type connectionKey struct{}
-
 // Lasting returns, for the context of a handler, one that ends only with the caller's connection.
 // It is for work that must not stop half done just because its caller has given up.
 func Lasting(ctx context.Context) context.Context {
-	if connection, ok := ctx.Value(connectionKey{}).(context.Context); ok {
-		return connection
+	if from := callerOf(ctx); from != nil {
+		return from.link.ctx
 	}
 	return ctx
 }

@@ -52,12 +52,12 @@ type Peer struct {
 	ReadOnly, SquashRoot bool
 }
 
-type peerKey struct{}
-
 // PeerOf returns the caller of the handler that was given ctx.
 func PeerOf(ctx context.Context) Peer {
-	peer, _ := ctx.Value(peerKey{}).(Peer)
-	return peer
+	if from := callerOf(ctx); from != nil {
+		return from.peer
+	}
+	return Peer{}
 }
 
 // A Message is a pointer to a struct with generated encoders.
@@ -143,7 +143,7 @@ func (m Method[Request, Reply]) Notify(c *Client, request *Request) bool {
 // The context ends when the caller gives up, the connection ends or the handler returns.
 // The handler owns the request, unless that embeds a Buffer.
 func (m Method[Request, Reply]) Handle(s *Server, handler func(context.Context, *Request) (*Reply, error)) {
-	s.register(m.ID, method{Served: Served{Method[Empty, Empty](m), reflect.TypeFor[Request](), reflect.TypeFor[Reply]()},
+	s.register(m.ID, &method{Served: Served{Method[Empty, Empty](m), reflect.TypeFor[Request](), reflect.TypeFor[Reply]()},
 		buffered: isBuffered[Request](), bulky: isBuffered[Reply](),
 		run: func(ctx context.Context, body []byte) (Message, error) {
 			request, err := decode[Request](m.Name, body)
