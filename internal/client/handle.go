@@ -361,8 +361,11 @@ func (h *Handle) FlushFor(ctx context.Context, closer func() Closer) error {
 		h.draft.life.delegations.AwaitRelease(ctx, h.Inode())
 		return nil
 	}
-	h.draft.desert()
-	h.closeFailed(ctx, closer())
+	by := closer()
+	if by != StandsBy {
+		h.draft.desert()
+	}
+	h.closeFailed(ctx, by)
 	h.outlastStores(ctx)
 	return err
 }

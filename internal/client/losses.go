@@ -35,6 +35,39 @@ type writer uint64
 // anyMapper has made the stores to a map, since the kernel writes those back through any handle.
 const anyMapper writer = 0
 
+// A share is what one writer has in a draft.
+type share struct {
+	lastPart uint64
+	// The threads that brought its parts are 0 where that is not known, as for a map's.
+	thread uint32
+	others []uint32
+}
+
+// maxOtherThreads bounds a share that is never all published.
+const maxOtherThreads = 64
+
+func (s share) with(part uint64, thread uint32) share {
+	if s.lastPart == 0 {
+		s.thread = thread
+	} else if len(s.others) >= maxOtherThreads {
+		s.thread = 0
+	} else if thread != s.thread && !slices.Contains(s.others, thread) {
+		s.others = append(s.others, thread)
+	}
+	s.lastPart = part
+	return s
+}
+
+// Authors returns the threads that may have unpublished writes in the handle's file. It has a 0 if there may be others.
+func (h *Handle) Authors() (threads []uint32) {
+	h.file.mu.Lock()
+	defer h.file.mu.Unlock()
+	for _, its := range h.draft.writers {
+		threads = append(append(threads, its.thread), its.others...)
+	}
+	return threads
+}
+
 type loss struct {
 	number     uint64
 	err        error
@@ -89,7 +122,7 @@ func (h *Handle) told(ctx context.Context) {
 	}
 	d.file.mu.Lock()
 	if d.failure() != nil || d.desertedPieces > 0 && d.desertedPieces == len(d.pieces) {
-		maps.DeleteFunc(d.writers, func(w writer, _ uint64) bool { return isOwn(w) })
+		maps.DeleteFunc(d.writers, func(w writer, _ share) bool { return isOwn(w) })
 	}
 	own := d.loss
 	d.file.mu.Unlock()
@@ -108,6 +141,8 @@ const (
 	Listens Closer = iota
 	// GoesOn gets no error, as in dup2(2), an exec or an exit.
 	GoesOn
+	// StandsBy has been killed, and each of the Authors is a living thread of another process. Those have closes of their own to come.
+	StandsBy
 )
 
 // closeFailed must come before the close returns, since its caller's next step may be on another node.

@@ -56,7 +56,7 @@ func (h *Handle) WriteBack(ctx context.Context, pages []byte, offset uint64) (ta
 	defer f.mu.Unlock()
 	f.client.latest().delegations.LoseStores(f.inode)
 	if h.draft.fail(err); h.draft.loss == nil {
-		h.draft.writers[anyMapper] = h.draft.parts
+		h.draft.writers[anyMapper] = share{lastPart: h.draft.parts}
 		h.draft.noteLoss()
 		h.draft.dropIntentIfDue()
 	}

@@ -247,7 +247,7 @@ func (d *draft) beginPart(part *Part) error {
 		d.callBytes += len(part.Data)
 	}
 	d.parts++
-	d.writers[part.writer] = d.parts
+	d.writers[part.writer] = d.writers[part.writer].with(d.parts, part.Author.Thread)
 	d.copying = true
 	d.hasStores = d.hasStores || part.Mapped
 	// Another node may have just made the file setuid. Root's write must not carry anyone else's bytes into it.

@@ -14,7 +14,7 @@ import (
 // been told of a failure, or has ended, its successor may write the file from any node. So:
 //
 //   - A draft that fails withdraws its commit, and tells nobody until that can do no harm.
-//   - A draft whose close was given up is deserted. Its commit is withdrawn too, and from then on
+//   - A draft whose close was given up is deserted, unless that process StandsBy. Its commit is withdrawn too, and from then on
 //     its bytes are published only if nobody else has changed the file.
 //   - That would fail the other writers of a log that many nodes share. So while the draft has
 //     a handle left, appends, which overwrite nothing, go on unless the file has been emptied.

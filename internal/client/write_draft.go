@@ -34,8 +34,8 @@ type draft struct {
 
 	// The rest is guarded by file.mu.
 	err       error
-	loss      *loss             // nil unless its failure dropped something
-	writers   map[writer]uint64 // who has pieces, and has not been told that they may be lost; and the last part of each
+	loss      *loss            // nil unless its failure dropped something
+	writers   map[writer]share // who has pieces, and has not been told that they may be lost
 	pieces    []*piece
 	end       uint64 // the greatest offset that the pieces reach
 	length    uint64 // of all the pieces
@@ -90,7 +90,7 @@ func (f *file) draftUnder(under *life) *draft {
 	d := f.draft
 	if d == nil || d.life != under {
 		d = &draft{file: f, life: under, writing: make(chan struct{}, 1), publishing: make(chan struct{}, 1), stalled: wait.NewBell(),
-			writers: map[writer]uint64{}}
+			writers: map[writer]share{}}
 	}
 	if under.ended() == nil {
 		f.draft = d

@@ -152,7 +152,7 @@ func (d *draft) publishCut() error {
 		return d.err
 	}
 	d.life.writer.Settle(writes...)
-	maps.DeleteFunc(d.writers, func(_ writer, last uint64) bool { return last <= parts })
+	maps.DeleteFunc(d.writers, func(_ writer, its share) bool { return its.lastPart <= parts })
 	before := d.length
 	d.forget(len(pieces))
 	f.client.metrics.publishedBytes.Add(float64(before - d.length))

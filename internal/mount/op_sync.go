@@ -6,6 +6,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/client"
 )
 
 // Flush is close(2), of any of the descriptors that share the handle. Another thread may be in the middle of a write.
@@ -31,7 +33,7 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 		err = f.record.TakeStores(r.ctx, 0, math.MaxInt64)
 	}
 	f.record.Flush()
-	err = cmp.Or(err, f.FlushFor(r.ctx, r.closer), f.DropLocks(r.ctx, in.LockOwner))
+	err = cmp.Or(err, f.FlushFor(r.ctx, func() client.Closer { return r.closer(f) }), f.DropLocks(r.ctx, in.LockOwner))
 	fs.vouch(&r)
 	return r.endChange(err)
 }

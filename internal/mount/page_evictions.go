@@ -94,14 +94,18 @@ func (k *evicter) anyDirectReader(inode paddock.Inode, test func(*directReader, 
 	})
 }
 
-// everyStorer is storers, with those that were sent a descriptor or have lost their parent. Only the maps of every process show them.
-func (k *evicter) everyStorer(inode paddock.Inode) []proc.Thread {
-	return append(k.storers(inode), k.mappers.Of(proc.File{Device: k.number, Inode: uint64(inode)})...)
+// anyStorer is anyOf for the storers, and then for those that were sent a descriptor or have lost their parent. Only the maps of every process show them.
+func (k *evicter) anyStorer(inode paddock.Inode, test func(*directReader, proc.Sources) bool) bool {
+	seen := map[proc.Thread]bool{0: true}
+	return k.anyNewOf(k.storers(inode), seen, inode, test) || k.anyNewOf(k.mappers.Of(proc.File{Device: k.number, Inode: uint64(inode)}), seen, inode, test)
 }
 
 // anyOf reports whether the test holds for one of the processes, or of their descendants.
 func (k *evicter) anyOf(processes []proc.Thread, inode paddock.Inode, test func(*directReader, proc.Sources) bool) bool {
-	seen := map[proc.Thread]bool{0: true}
+	return k.anyNewOf(processes, map[proc.Thread]bool{0: true}, inode, test)
+}
+
+func (k *evicter) anyNewOf(processes []proc.Thread, seen map[proc.Thread]bool, inode paddock.Inode, test func(*directReader, proc.Sources) bool) bool {
 	for pending := processes; len(pending) > 0; pending = pending[1:] {
 		process := pending[0]
 		if seen[process] {
@@ -128,7 +132,7 @@ func (k *evicter) anyOf(processes []proc.Thread, inode paddock.Inode, test func(
 }
 
 func (k *evicter) MayBeReadInto(inode paddock.Inode, landed func() bool) bool {
-	return k.anyOf(k.everyStorer(inode), inode, func(reader *directReader, sources proc.Sources) bool {
+	return k.anyStorer(inode, func(reader *directReader, sources proc.Sources) bool {
 		mapped := func(test func(proc.Maps) bool) bool {
 			return reader.holdsUnlessStuck(func() bool {
 				maps, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)})
@@ -146,7 +150,7 @@ func (k *evicter) ReadsAlone(inode paddock.Inode) bool {
 		return false
 	}
 	users := 0
-	return !k.anyOf(k.everyStorer(inode), inode, func(reader *directReader, sources proc.Sources) bool {
+	return !k.anyStorer(inode, func(reader *directReader, sources proc.Sources) bool {
 		file := proc.File{Device: k.number, Inode: uint64(inode)}
 		if proc.Find(uint32(reader.Process)).HasOpen(file) != proc.No || reader.holdsUnlessStuck(func() bool {
 			_, has := proc.MapsOf(reader.Process, file)

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/mount/dentry"
+	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
 // A new name must not overtake the bytes that were written before it. Otherwise a file that is renamed
@@ -78,9 +80,21 @@ func (fs *filesystem) publishFile(r request, file paddock.Inode) error {
 }
 
 // closer is for a close that fails. An exit, an exec and dup2(2) also close descriptors, and return no error for that.
-func (r *request) closer() client.Closer {
+func (r *request) closer(f *openFile) client.Closer {
+	if r.ctx.Err() != nil && areOutside(r.thread().Leader(), f.Authors()) {
+		return client.StandsBy
+	}
 	if c := r.asker(); !c.IsExecuting() && c.IsIn(unix.SYS_CLOSE) {
 		return client.Listens
 	}
 	return client.GoesOn
+}
+
+// areOutside reports whether there are threads, and each is known to live in another process.
+func areOutside(process proc.Thread, threads []uint32) bool {
+	return process != 0 && len(threads) > 0 && !slices.ContainsFunc(threads, func(number uint32) bool {
+		thread := proc.Thread(number)
+		its := thread.Leader()
+		return number == 0 || its == 0 || its == process || thread.HasEnded()
+	})
 }

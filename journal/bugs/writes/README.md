@@ -61,6 +61,7 @@
 - [A refused start waited for every mount](bug-a-refused-start-waited-for-every-mount.md)
 - [Two guesses for untraced callers showed](bug-guesses-for-untraced-callers-showed.md)
 - [Holes that were exact to the byte made ordinary tools zero or miscopy data](bug-holes-finer-than-a-block-misled-tools.md)
+- [A killed bystander's close gave up the writes of other processes](bug-a-killed-bystander-gave-up-others-writes.md)
 - [A million open files stopped all freeing](bug-many-open-files-stopped-all-freeing.md)
 - [Disks that all went back by a few seconds were believed](bug-notes-were-five-seconds-behind.md)
 - [A change that replaced nothing excused a loss](bug-a-change-that-replaced-nothing-excused-a-loss.md)
