@@ -16,6 +16,13 @@ func (n node) scanExtents(tx kv.Tx, from, to uint64, limit int) []schema.Row[sch
 	if to = min(to, n.Size); n.Allocated == 0 || from >= to {
 		return nil
 	}
+	// Most files are one piece, and to get a key costs far less than to scan for it. Extents do not overlap, so there is then no other.
+	if n.Allocated == n.Size && n.Size <= schema.MaxPieceBytes {
+		key := schema.ExtentKey(n.id, n.Size)
+		if last := schema.Get[schema.Extent](tx, key); last != nil && last.Start <= from && limit > 0 {
+			return []schema.Row[schema.Extent]{{Key: key, Record: last}}
+		}
+	}
 	// The upper bound keeps the scan out of the tombstones that a truncation leaves.
 	r := schema.ExtentsFrom(n.id, from)
 	r.To = schema.ExtentKey(n.id, min(to+schema.MaxPieceBytes, n.Size)+1)

@@ -330,6 +330,18 @@ func TestPublishingAtTheEndOfAFileScansNothing(t *testing.T) {
 	}
 }
 
+func TestAFileOfOnePieceIsOpenedAndFreedWithoutAScan(t *testing.T) {
+	f := newFile(t)
+	f.must(f.publish(f.store(0, 10)))
+	var opened *api.ExtentsReply
+	open := f.watch(func(c *Call) (err error) { opened, err = c.Open(&api.OpenRequest{Inode: f.id}); return err })
+	f.must(f.remove("d/f"))
+	free := f.watch(func(c *Call) error { Free(c.Tx, f.id); return nil })
+	if scans, dead := open.scans+free.scans, f.table(schema.DeadPieces); scans > 0 || len(opened.Extents) != 1 || len(dead) != 1 {
+		t.Errorf("%d scans found %d extents, and left %d dead pieces", scans, len(opened.Extents), len(dead))
+	}
+}
+
 func TestOneBadWriteRefusesItsWholePublication(t *testing.T) {
 	f := newFile(t)
 	first := f.store(0, 10)
