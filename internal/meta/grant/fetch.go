@@ -84,7 +84,7 @@ func (l *ledger) lend(ctx context.Context, r *FetchRequest) (lent lending, churn
 	if w == nil {
 		return nil, nil
 	}
-	l.changed.age(time.Now(), settleTime)
+	l.changed.age(time.Now())
 	lent = lending{}
 	for _, wanted := range r.Keys {
 		switch k := kv.Key(wanted.Key); {

@@ -32,14 +32,15 @@ func Cacheable(k kv.Key) bool {
 type Grantor struct {
 	window time.Duration
 
+	// ledgers has a *ledger for each paddock.Partition. One is added only with mu.
+	ledgers sync.Map
 	mu      sync.Mutex
-	ledgers map[paddock.Partition]*ledger
 	opened  chan struct{} // closed, and replaced, when a ledger is added
 }
 
 // NewGrantor returns a grantor whose methods are on the server.
 func NewGrantor(server *wire.Server, window time.Duration) *Grantor {
-	g := &Grantor{window: window, ledgers: map[paddock.Partition]*ledger{}, opened: make(chan struct{})}
+	g := &Grantor{window: window, opened: make(chan struct{})}
 	Poll.Handle(server, func(ctx context.Context, r *PollRequest) (*PollReply, error) {
 		if l, _ := g.ledger(r.Partition); l != nil {
 			return l.poll(ctx, r, nil)
@@ -78,7 +79,7 @@ func (g *Grantor) Lead(ctx context.Context, db kv.DB, p paddock.Partition) {
 	}
 	g.mu.Lock()
 	if ctx.Err() == nil {
-		g.ledgers[p] = l
+		g.ledgers.Store(p, l)
 		close(g.opened)
 		g.opened = make(chan struct{})
 	}
@@ -89,21 +90,24 @@ func (g *Grantor) Lead(ctx context.Context, db kv.DB, p paddock.Partition) {
 		l.tidy()
 	}
 
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.ledgers[p] == l {
-		delete(g.ledgers, p)
-	}
+	g.ledgers.CompareAndDelete(p, l)
 }
 
 // ledger returns the ledger of the present term, or else a channel that says when to look again.
 func (g *Grantor) ledger(p paddock.Partition) (*ledger, <-chan struct{}) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if l := g.ledgers[p]; l != nil && l.ctx.Err() == nil {
+	if l := g.present(p); l != nil {
 		return l, nil
 	}
-	return nil, g.opened
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.present(p), g.opened
+}
+
+func (g *Grantor) present(p paddock.Partition) *ledger {
+	if l, ok := g.ledgers.Load(p); ok && l.(*ledger).ctx.Err() == nil {
+		return l.(*ledger)
+	}
+	return nil
 }
 
 // IsWaiting reports whether p has a watch that may be dead, and for which a new leader would wait a whole window.
@@ -131,7 +135,7 @@ func (g *Grantor) Enter(ctx context.Context, term <-chan struct{}, p paddock.Par
 	for {
 		l, opened := g.ledger(p)
 		if l != nil {
-			return l.enterWithHoldings(ctx, cacheable, origin)
+			return l.enter(ctx, cacheable, origin)
 		}
 		select {
 		case <-opened:

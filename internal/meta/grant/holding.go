@@ -193,28 +193,8 @@ func (l *ledger) isOut(k kv.Key) bool {
 	return loan != nil && (loan.inherited || len(loan.holders) > 0)
 }
 
-// enterWithHoldings is enter that also recalls the holdings which the keys are in. None can come to cover a key that has entered.
-func (l *ledger) enterWithHoldings(ctx context.Context, keys []kv.Key, origin uint64) (leave func(), err error) {
-	leaveKeys, err := l.enter(ctx, keys)
-	if err != nil || origin == Unseen {
-		return leaveKeys, err
-	}
-	spoilt := l.holdingsSpoiltBy(keys, origin)
-	if len(spoilt) == 0 {
-		return leaveKeys, nil
-	}
-	leaveHoldings, err := l.enter(ctx, spoilt)
-	if err != nil {
-		leaveKeys()
-		return nil, err
-	}
-	return func() { leaveKeys(); leaveHoldings() }, nil
-}
-
-// holdingsSpoiltBy notes the keys in the origin's Pass, if that has them pass.
+// holdingsSpoiltBy notes the keys in the origin's Pass, if that has them pass. It needs the lock.
 func (l *ledger) holdingsSpoiltBy(keys []kv.Key, origin uint64) (spoilt []kv.Key) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	pass := l.dirs.passes[origin]
 	for _, k := range keys {
 		inode := InodeOf(k)

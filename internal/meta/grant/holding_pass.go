@@ -65,7 +65,7 @@ func (p *Pass) Abandon(ctx context.Context) error {
 	if len(p.changed) == 0 {
 		return nil
 	}
-	leave, err := l.enter(ctx, p.spoil())
+	leave, err := l.enter(ctx, p.spoil(), Unseen)
 	if err != nil {
 		return paddock.ErrUnavailable
 	}

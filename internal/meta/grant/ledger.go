@@ -18,9 +18,6 @@ const (
 	maxLoans, maxHoldings = 1 << 18, 1 << 20
 	// marksPerStep bounds the marks that one transaction reads or removes.
 	marksPerStep = 4096
-	// A key that changed within this long, or twice this long at most, is not granted. It will
-	// probably change again, and its writer must not have to wait for a reader that has died.
-	settleTime = 1500 * time.Millisecond
 )
 
 // A ledger is one leader's record of the grants in one partition.
@@ -42,7 +39,7 @@ type ledger struct {
 	holdings int            // the holders of all loans
 	changing map[kv.Key]int // keys that have passed the gate, or wait at it
 	left     event          // the gate
-	changed  recentKeys
+	changed  changedKeys
 	restless recentKeys // see distrust
 	churn    recentKeys // see churn.go
 	dirs     holdings
@@ -186,22 +183,3 @@ func (l *ledger) makeRoom() {
 		}
 	}
 }
-
-// recentKeys counts keys for between one and two periods.
-type recentKeys struct {
-	young, old map[kv.Key]int32
-	since      time.Time
-}
-
-func (r *recentKeys) age(now time.Time, period time.Duration) {
-	if age := now.Sub(r.since); age > period {
-		r.young, r.old, r.since = make(map[kv.Key]int32, len(r.young)), r.young, now
-		if age > 2*period {
-			r.old = nil
-		}
-	}
-}
-
-func (r *recentKeys) count(k kv.Key) int32 { return r.young[k] + r.old[k] }
-
-func (r *recentKeys) has(k kv.Key) bool { return r.count(k) > 0 }

@@ -2,6 +2,7 @@ package grant
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -9,19 +10,21 @@ import (
 	"github.com/paddockfs/paddock/internal/kv"
 )
 
-// enter stops new grants of the keys until leave, and recalls those that are out.
-func (l *ledger) enter(ctx context.Context, keys []kv.Key) (leave func(), err error) {
+// enter stops new grants of the keys until leave. It recalls those that are out, and at the same time the holdings that they are in.
+func (l *ledger) enter(ctx context.Context, keys []kv.Key, origin uint64) (leave func(), err error) {
+	entered, owed := l.recall(keys, origin)
 	leave = func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		for _, k := range keys {
-			if l.changing[k]--; l.changing[k] == 0 {
+		for _, k := range entered {
+			if n := l.changing[k]; n > 1 {
+				l.changing[k] = n - 1
+			} else {
 				delete(l.changing, k)
 			}
 		}
 		l.left.fire()
 	}
-	owed := l.recall(keys)
 	if owed == nil {
 		return leave, nil
 	}
@@ -31,18 +34,23 @@ func (l *ledger) enter(ctx context.Context, keys []kv.Key) (leave func(), err er
 			return nil, err
 		}
 	}
-	l.settle(keys)
+	l.settle(entered)
 	return leave, nil
 }
 
-// recall tells every possible holder of the keys, and returns how far each must get.
-func (l *ledger) recall(keys []kv.Key) (owed map[*watch]uint64) {
+// recall tells every possible holder of the keys, and returns how far each must get. No holding can come to cover a key that has entered.
+// Every change comes through here, so one that recalls nothing holds the lock only for a few look-ups in small tables.
+func (l *ledger) recall(keys []kv.Key, origin uint64) (entered []kv.Key, owed map[*watch]uint64) {
+	now := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.changed.age(time.Now(), settleTime)
-	for _, k := range keys {
+	if entered = keys; origin != Unseen {
+		entered = append(slices.Clip(keys), l.holdingsSpoiltBy(keys, origin)...)
+	}
+	l.changed.age(now)
+	for _, k := range entered {
 		l.changing[k]++
-		l.changed.young[k]++
+		l.changed.add(k)
 		l.noteChurn(k)
 		loan := l.loans[k]
 		if loan == nil {
@@ -67,7 +75,7 @@ func (l *ledger) recall(keys []kv.Key) (owed map[*watch]uint64) {
 			}
 		}
 	}
-	return owed
+	return entered, owed
 }
 
 // await returns once the watch has confirmed that many recalls, or is over.

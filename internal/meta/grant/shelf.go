@@ -79,7 +79,7 @@ func (l *ledger) isStill(dir paddock.Inode) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	l.changed.age(now, settleTime)
+	l.changed.age(now)
 	l.restless.age(now, restlessTime)
 	k := schema.ChangeTimeKey(dir)
 	return now.Sub(l.began) > settleTime && !l.changed.has(k) && !l.restless.has(k) && !l.churns(k)

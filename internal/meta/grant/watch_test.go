@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -79,10 +80,33 @@ func TestAChangeWaitsUntilItsRecallIsConfirmedOrTheWatchLapses(t *testing.T) {
 				}
 			}()
 			began := time.Now()
-			_, err := l.enter(t.Context(), []kv.Key{"key"})
+			_, err := l.enter(t.Context(), []kv.Key{"key"}, Unseen)
 			if took := time.Since(began); err != nil || took != want {
 				t.Errorf("with a holder that takes %v, the change took %v: %v", delay, took, err)
 			}
 		})
 	}
+}
+
+// An rmdir changes a record that its mount has both as a key and in a holding.
+func TestAChangeRecallsItsKeysAndTheirHoldingsInOneTrip(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, w := newLedger(t.Context(), leading{}, 0, maxWindow), newWatch(1, "", time.Now().Add(maxWindow))
+		record, held := schema.InodeKey(paddock.Root), HoldingKey(paddock.Root)
+		l.watches[w.id] = w
+		l.hold(w, record, lending{})
+		l.hold(w, held, lending{})
+		l.dirs.add(&holding{dir: paddock.Root, holder: w})
+		entered := make(chan error, 1)
+		go func() { _, err := l.enter(t.Context(), []kv.Key{record}, 0); entered <- err }()
+		synctest.Wait()
+		reply, _ := l.poll(t.Context(), &PollRequest{Watch: w.id}, nil)
+		if len(entered) > 0 {
+			t.Fatal("the change did not wait")
+		}
+		l.acknowledge(t.Context(), &PollRequest{Watch: w.id, Done: reply.Position})
+		if synctest.Wait(); len(entered) == 0 || len(reply.Recalled) != 2 {
+			t.Errorf("the first trip recalled only %q", reply.Recalled)
+		}
+	})
 }
