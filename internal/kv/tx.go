@@ -14,7 +14,7 @@ type Tx interface {
 	// part of r that it covered, so an empty result compares that r is empty.
 	Scan(r Range, limit int) []Pair
 
-	// Put sets k's value, which must not be empty.
+	// Put sets k's value, which must not be empty. It keeps no reference to the bytes.
 	Put(k Key, value []byte)
 	Delete(k Key)
 	// Add and Max change a counter without reading it, so they conflict with no

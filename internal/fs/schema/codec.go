@@ -3,6 +3,7 @@ package schema
 import (
 	"fmt"
 	"hash/crc32"
+	"sync"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -20,19 +21,23 @@ type Record interface {
 }
 
 // Encode returns the stored form of r.
-func Encode(r Record) []byte {
+func Encode(r Record) []byte { return appendEncoded(make([]byte, 0, 1+r.Msgsize()), r) }
+
+func appendEncoded(to []byte, r Record) []byte {
 	switch record := r.(type) {
 	case *Inode:
-		stored := *record
-		stored.Sum, stored.TimesSum, r = record.sum(), record.timesSum(), &stored
+		stored := *record // which stays on the stack, unless it is passed as a Record
+		stored.Sum, stored.TimesSum = record.sum(), record.timesSum()
+		return marshalled(stored.MarshalMsg(append(to, format)))
 	case *Xattr:
 		r = &Xattr{Value: record.Value, Sum: crc32.ChecksumIEEE(record.Value), NameSum: record.NameSum}
 	}
-	return marshal(r)
+	return marshalled(r.MarshalMsg(append(to, format)))
 }
 
-func marshal(r Record) []byte {
-	value, err := r.MarshalMsg(append(make([]byte, 0, 1+r.Msgsize()), format))
+func marshal(r Record) []byte { return marshalled(r.MarshalMsg([]byte{format})) }
+
+func marshalled(value []byte, err error) []byte {
 	if err != nil {
 		panic(err) // records hold only numbers, strings and slices
 	}
@@ -120,7 +125,16 @@ func Decoded[T any](value []byte) *T {
 }
 
 // Put stores r under k.
-func Put(tx kv.Tx, k kv.Key, r Record) { tx.Put(k, Encode(r)) }
+func Put(tx kv.Tx, k kv.Key, r Record) {
+	scratch := scratches.Get().(*[scratchBytes]byte)
+	tx.Put(k, appendEncoded(scratch[:0], r))
+	scratches.Put(scratch)
+}
+
+// scratchBytes is room for most records. A transaction copies what it is given.
+const scratchBytes = 2048
+
+var scratches = sync.Pool{New: func() any { return new([scratchBytes]byte) }}
 
 // A Keeper is a transaction whose records nobody changes, so that each need be decoded only once.
 type Keeper interface {
@@ -136,12 +150,12 @@ func Get[T any](tx kv.Tx, k kv.Key) *T {
 	}
 	keeper, ok := tx.(Keeper)
 	if !ok {
-		return decodeIn[T](tx, k, value)
+		return decodeIn(tx, k, value, new(T))
 	}
 	kept := keeper.Kept()
 	record, _ := (*kept).(*T)
 	if record == nil {
-		record = decodeIn[T](tx, k, value)
+		record = decodeIn(tx, k, value, new(T))
 		*kept = record
 	}
 	return record
@@ -156,17 +170,16 @@ type Row[T any] struct {
 // Scan returns the first records of r, limit at most. One that does not decode dooms the transaction.
 func Scan[T any](tx kv.Tx, r kv.Range, limit int) []Row[T] {
 	pairs := tx.Scan(r, limit)
-	rows := make([]Row[T], len(pairs))
+	rows, records := make([]Row[T], len(pairs)), make([]T, len(pairs))
 	for i, pair := range pairs {
-		if rows[i] = (Row[T]{pair.Key, decodeIn[T](tx, pair.Key, pair.Value)}); rows[i].Record == nil {
+		if rows[i] = (Row[T]{pair.Key, decodeIn(tx, pair.Key, pair.Value, &records[i])}); rows[i].Record == nil {
 			return nil
 		}
 	}
 	return rows
 }
 
-func decodeIn[T any](tx kv.Tx, k kv.Key, value []byte) *T {
-	record := new(T)
+func decodeIn[T any](tx kv.Tx, k kv.Key, value []byte, record *T) *T {
 	if err := Decode(value, any(record).(Record)); err != nil {
 		tx.Fail(fmt.Errorf("key %q: %w", k, err))
 		return nil

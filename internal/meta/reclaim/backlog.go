@@ -30,9 +30,8 @@ const (
 // What it overhears is a hint: the row is read before anything is done about it.
 type Lookout struct {
 	next kv.Gate
-
-	mu       sync.Mutex
-	backlogs map[list]*backlog
+	// backlogs has a *backlog for each list.
+	backlogs sync.Map
 }
 
 type list struct {
@@ -41,7 +40,7 @@ type list struct {
 }
 
 // NewLookout returns a Gate for the store, which passes every change on to next, if there is one.
-func NewLookout(next kv.Gate) *Lookout { return &Lookout{next: next, backlogs: map[list]*backlog{}} }
+func NewLookout(next kv.Gate) *Lookout { return &Lookout{next: next} }
 
 // striking labels transactions that only remove rows from the table, which is no news. No epoch has such a number.
 func striking(ctx context.Context, table schema.Table) context.Context {
@@ -79,11 +78,9 @@ func (l *Lookout) Enter(ctx context.Context, term <-chan struct{}, p paddock.Par
 }
 
 func (l *Lookout) note(p paddock.Partition, keys []kv.Key) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	for _, k := range keys {
-		if b := l.backlogs[list{p, schema.TableOf(k)}]; b != nil {
-			b.add(k)
+		if b, ok := l.backlogs.Load(list{p, schema.TableOf(k)}); ok {
+			b.(*backlog).add(k)
 		}
 	}
 }
@@ -91,16 +88,8 @@ func (l *Lookout) note(p paddock.Partition, keys []kv.Key) {
 // follow returns the backlog of a table, for one term of leadership.
 func (l *Lookout) follow(term context.Context, s *store.Store, p paddock.Partition, table schema.Table) *backlog {
 	b := &backlog{store: s, rows: table.In(p), keys: map[kv.Key]struct{}{}, stirred: wait.NewBell(), unheard: true}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.backlogs[list{p, table}] = b
-	context.AfterFunc(term, func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if l.backlogs[list{p, table}] == b {
-			delete(l.backlogs, list{p, table})
-		}
-	})
+	l.backlogs.Store(list{p, table}, b)
+	context.AfterFunc(term, func() { l.backlogs.CompareAndDelete(list{p, table}, b) })
 	return b
 }
 

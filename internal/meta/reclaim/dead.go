@@ -27,7 +27,7 @@ const (
 func (r *reclaimer) forwardDead(term context.Context, p paddock.Partition) {
 	b := r.lookout.follow(term, r.store, p, schema.DeadPieces)
 	b.drain(term, deadPause, func(keys []kv.Key) {
-		spread(term, keys, piecesPerBatch, deadPause/2, func(batch []kv.Key) {
+		spread(term, keys, piecesPerBatch, mostFreeing, deadPause/2, func(batch []kv.Key) {
 			left, err := r.forward(term, p, batch)
 			if err != nil {
 				r.trouble(term, "discard dead pieces", err)

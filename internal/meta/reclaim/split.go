@@ -37,7 +37,7 @@ func thinnedUnder(tx kv.Tx, row kv.Key) *namespace.Thinned {
 func (r *reclaimer) splitThinned(term context.Context, p paddock.Partition) {
 	b := r.lookout.follow(term, r.store, p, schema.Thinned)
 	b.drain(term, splitPause, func(rows []kv.Key) {
-		spread(term, rows, piecesPerSplit, 0, func(batch []kv.Key) {
+		spread(term, rows, piecesPerSplit, transactionsAtOnce, 0, func(batch []kv.Key) {
 			var splits []split
 			for _, row := range batch {
 				if s, err := r.prepareSplit(term, row); err != nil {

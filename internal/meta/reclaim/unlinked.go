@@ -25,9 +25,11 @@ const (
 	roundsAtOnce = 6
 	// Rounds are freed in turn, each over half as long as it took to gather, up to maxSpread, because a burst would delay the foreground.
 	maxSpread = 3 * time.Second
-	// inodesPerTransaction are freed together, and transactionsAtOnce overlap when the leader is behind.
+	// inodesPerTransaction are freed together.
 	inodesPerTransaction = 128
-	transactionsAtOnce   = 4
+	// So many transactions may overlap. Freeing begins them on a schedule, so it reaches mostFreeing only if commits are slow.
+	// That keeps up with 10,000 deletes a second while each takes 200 ms, as it does on a leader that has too much to do.
+	transactionsAtOnce, mostFreeing = 4, 16
 )
 
 // An unlinked is a row of the list, as it was read before the census.
@@ -51,7 +53,7 @@ func (r *reclaimer) freeUnlinked(term context.Context, p paddock.Partition) {
 			unheld := r.awaitUnheld(term, p, b, keys)
 			turn <- struct{}{}
 			defer func() { <-turn }()
-			spread(term, unheld, inodesPerTransaction, over, func(batch []unlinked) { b.add(r.free(term, p, batch)...) })
+			spread(term, unheld, inodesPerTransaction, mostFreeing, over, func(batch []unlinked) { b.add(r.free(term, p, batch)...) })
 			return nil
 		})
 	})
@@ -178,9 +180,9 @@ func freeSome(tx kv.Tx, batch []unlinked) (unfinished []unlinked) {
 }
 
 // spread calls do with batches of the items, at an even pace over the given time, and waits for it.
-func spread[T any](ctx context.Context, items []T, size int, over time.Duration, do func([]T)) {
+func spread[T any](ctx context.Context, items []T, size, atOnce int, over time.Duration, do func([]T)) {
 	var running errgroup.Group
-	running.SetLimit(transactionsAtOnce)
+	running.SetLimit(atOnce)
 	start := time.Now()
 	for i := 0; i < len(items); i += size {
 		due := start.Add(over * time.Duration(i) / time.Duration(len(items)))
