@@ -139,7 +139,7 @@ func (hs *holds) idle() (nodes []uint64) {
 }
 
 func (fs *filesystem) pruneIdle(ctx context.Context) {
-	for wait.For(ctx, pruneAfter/2) {
+	for wait.Tick(ctx, pruneAfter/2) {
 		if nodes := slices.DeleteFunc(fs.holds.idle(), fs.isKeptInput); len(nodes) > 0 {
 			fs.device.Prune(nodes...)
 		}

@@ -35,9 +35,14 @@ type followedFile struct {
 	busy  atomic.Bool
 }
 
-func newFollowed() *lru.Cache[paddock.Inode, *followedFile] {
+type followed struct {
+	*lru.Cache[paddock.Inode, *followedFile]
+	added wait.Bell
+}
+
+func newFollowed() followed {
 	files, _ := lru.New[paddock.Inode, *followedFile](maxFollowed) // fails only for a size below 1
-	return files
+	return followed{files, wait.NewBell()}
 }
 
 func (fs *filesystem) isWorthFollowing(file *vfs.File) bool {
@@ -51,12 +56,13 @@ func (fs *filesystem) follow(file *vfs.File) {
 		fs.followed.Remove(file.Inode())
 	} else if _, already := fs.followed.Get(file.Inode()); !already {
 		fs.followed.Add(file.Inode(), &followedFile{inode: file.Inode(), since: time.Now()})
+		fs.followed.added.Ring()
 	}
 }
 
-// watchFollowed runs until ctx ends.
+// watchFollowed runs until ctx ends. It sleeps while no file is followed.
 func (fs *filesystem) watchFollowed(ctx context.Context) {
-	for wait.For(ctx, followPause) {
+	for (fs.followed.Len() > 0 || fs.followed.added.Await(ctx)) && wait.Tick(ctx, followPause) {
 		for _, f := range fs.followed.Values() {
 			if time.Since(f.since) < followPause/2 || f.busy.Swap(true) { // many files are closed at once
 				continue

@@ -58,7 +58,7 @@ func (fs *filesystem) noteSharers() {
 // watchFutexes runs until ctx ends.
 func (fs *filesystem) watchFutexes(ctx context.Context) {
 	var woken map[proc.Futex]uint64 // with the version that the file had before
-	for wait.For(ctx, futexPause) {
+	for wait.Tick(ctx, futexPause) {
 		fs.noteOpeners()
 		fs.noteSharers()
 		before := woken

@@ -107,12 +107,12 @@ func (fs *filesystem) renewPages(ctx context.Context) {
 		busy, rest := context.WithCancel(ctx)
 		for _, show := range []func(){fs.device.Guard.Beat, fs.setLastCall} {
 			go func() {
-				for show(); wait.For(busy, guard.BeatPause); {
+				for show(); wait.Tick(busy, guard.BeatPause); {
 					show()
 				}
 			}()
 		}
-		for wait.For(ctx, renewPause) && fs.keepAllPages() {
+		for wait.Tick(ctx, renewPause) && fs.keepAllPages() {
 		}
 		rest()
 		select {

@@ -21,6 +21,14 @@ func For(ctx context.Context, d time.Duration) bool {
 // Until is For with the time at which to return.
 func Until(ctx context.Context, t time.Time) bool { return For(ctx, time.Until(t)) }
 
+var started = time.Now()
+
+// Tick is For until the next multiple of period since the process began. Loops whose periods divide each other
+// then share their wake-ups, each of which costs an idle process far more than such a loop's work does.
+func Tick(ctx context.Context, period time.Duration) bool {
+	return For(ctx, period-time.Since(started)%period)
+}
+
 // A Bell wakes the one goroutine that receives from it. Rings that it has not yet heard count as one.
 type Bell chan struct{}
 

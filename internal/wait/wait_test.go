@@ -36,3 +36,20 @@ func TestRingsThatWereNotHeardCountAsOne(t *testing.T) {
 		}
 	})
 }
+
+func TestLoopsThatTickWakeTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		woken := make(chan time.Time, 2)
+		for range 2 {
+			go func() {
+				Tick(t.Context(), time.Hour)
+				Tick(t.Context(), time.Hour)
+				woken <- time.Now()
+			}()
+			time.Sleep(time.Millisecond)
+		}
+		if first, second := <-woken, <-woken; !first.Equal(second) {
+			t.Errorf("they woke %v apart", second.Sub(first))
+		}
+	})
+}

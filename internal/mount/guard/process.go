@@ -34,7 +34,10 @@ func init() {
 	_ = os.WriteFile("/proc/self/comm", []byte(processName), 0)
 	_ = unix.Setpriority(unix.PRIO_PGRP, 0, highestPriority)
 	_ = unix.Mlockall(unix.MCL_CURRENT | unix.MCL_FUTURE | unix.MCL_ONFAULT)
-	if err := run(); err != nil {
+	// This goroutine is tied to the first thread, so each of its wake-ups would pass through two.
+	ended := make(chan error)
+	go func() { ended <- run() }()
+	if err := <-ended; err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", processName, err)
 		os.Exit(1)
 	}

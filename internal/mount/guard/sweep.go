@@ -25,6 +25,8 @@ const (
 	busyWriteThreads, maxWriteThreads = 64, 4096
 	// Once fewSlow notices are slow, the guard looks for their loads in the kernel's queue.
 	fewSlow = 32
+	// A look also takes the ACLs that are due within aclsEarly. That is always safe, and spares the guard most of its wake-ups.
+	aclsEarly = 150 * time.Millisecond
 	// LastResort is how long the guard may get nowhere after the mount's last call before it kills the mount. That frees every page.
 	LastResort = 250 * time.Millisecond
 )
@@ -176,7 +178,7 @@ func (s *sweeper) look(now int64) (next int64) {
 		r := &s.table.rows[i]
 		switch due := r.due.Load(); {
 		case due <= idle:
-		case s.table.when(r, due) > now:
+		case s.table.when(r, due) > now && (due&1 != 0 || due-int64(aclsEarly) > now):
 			next = min(next, s.table.when(r, due))
 		case due&1 != 0:
 			s.takePages(r, due)
