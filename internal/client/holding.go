@@ -8,7 +8,6 @@ import (
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
-	"github.com/paddockfs/paddock/internal/kv"
 )
 
 // A directory that this mount has made is probably its own to fill. So the first question about it asks for all of it, as a holding
@@ -45,12 +44,14 @@ func (c *Client) statHeld(request *api.InodeRequest) (attr *api.Attr, hit bool, 
 }
 
 // Holds reports whether a holding has the inode.
-func (c *Client) Holds(inode paddock.Inode) bool { return c.cache.ReadHeld(inode, func(kv.Tx) {}) }
+func (c *Client) Holds(inode paddock.Inode) bool {
+	return c.cache.ReadHeld(inode, api.Caller{}, func(*namespace.Call) {})
+}
 
 // fromHolding is fromCache for a rule about an inode that may be held.
 func (c *Client) fromHolding(who Caller, sent *api.Caller, inode paddock.Inode, rule func(*namespace.Call) error) (hit bool, err error) {
 	attempt := func() (err error) {
-		if hit = c.cache.ReadHeld(inode, func(tx kv.Tx) { err = rule(&namespace.Call{Tx: tx, Caller: c.countsAs(*sent)}) }); !hit {
+		if hit = c.cache.ReadHeld(inode, c.countsAs(*sent), func(call *namespace.Call) { err = rule(call) }); !hit {
 			return nil
 		}
 		return err

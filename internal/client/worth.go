@@ -7,6 +7,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client/cache"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/grant"
@@ -161,6 +162,6 @@ func (c *Client) WouldAskBeforeChange(dir paddock.Inode, name string) bool {
 	if h := c.habits.of(dir); !h.written || h.made {
 		return false
 	}
-	get := func(tx kv.Tx) { tx.Get(schema.EntryKey(dir, name)) }
-	return !c.cache.ReadHeld(dir, get) && !c.cache.Read(func(tx *cache.Tx) { get(tx) })
+	entry := schema.EntryKey(dir, name)
+	return !c.cache.ReadHeld(dir, api.Caller{}, func(call *namespace.Call) { call.Tx.Get(entry) }) && !c.cache.Read(func(tx *cache.Tx) { tx.Get(entry) })
 }

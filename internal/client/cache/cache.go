@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
@@ -108,6 +110,13 @@ type Tx struct {
 	// closes is the earliest end of a window that the reads rest on.
 	closes time.Time
 	first  [6]*item
+	call   namespace.Call
+}
+
+// For returns a call on the Tx, which lasts as long as that does.
+func (tx *Tx) For(caller api.Caller) *namespace.Call {
+	tx.call = namespace.Call{Tx: tx, Caller: caller}
+	return &tx.call
 }
 
 var _ schema.Keeper = (*Tx)(nil)
@@ -124,13 +133,18 @@ func (tx *Tx) Get(k kv.Key) []byte {
 		tx.Fail(errMiss)
 		return nil
 	}
+	tx.note(w, it)
+	return value
+}
+
+// note is for an item that a rule has read.
+func (tx *Tx) note(w *watch, it *item) {
 	if tx.read == nil {
 		tx.read, tx.closes = tx.first[:0], w.closes
 	} else if w.closes.Before(tx.closes) {
 		tx.closes = w.closes
 	}
 	w.used, tx.read = tx.now, append(tx.read, it)
-	return value
 }
 
 // Kept implements schema.Keeper. Only rules that read may be run on a cache.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/grant"
@@ -161,12 +162,14 @@ func (w *watch) idleHoldings() (keys []string) {
 }
 
 // ReadHeld is Read with the holdings too, for a rule about an inode that one of them has.
-func (c *Cache) ReadHeld(inode paddock.Inode, rule func(kv.Tx)) (hit bool) {
+func (c *Cache) ReadHeld(inode paddock.Inode, caller api.Caller, rule func(*namespace.Call)) (hit bool) {
 	return c.Read(func(tx *Tx) {
 		if w := c.watches[inode.Partition()]; w == nil || w.holdingOf(inode) == nil {
 			tx.Fail(errMiss)
 		} else {
-			rule(heldTx{tx})
+			call := tx.For(caller)
+			call.Tx = heldTx{tx}
+			rule(call)
 		}
 	})
 }
@@ -186,10 +189,10 @@ func (tx heldTx) Get(k kv.Key) []byte {
 	}
 	switch it := h.items[k]; {
 	case it != nil && it.value != nil:
-		w.used, tx.read = tx.now, append(tx.read, &it.item)
+		tx.note(w, &it.item)
 		return it.value
 	case inode == h.dir && schema.TableOf(k) != schema.Inodes:
-		w.used, tx.read = tx.now, append(tx.read, h.voucher)
+		tx.note(w, h.voucher)
 		return nil
 	}
 	return tx.Tx.Get(k)
