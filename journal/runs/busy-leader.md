@@ -24,3 +24,36 @@ It had five metadata servers of 8 cores, three block servers of 4, and 800 mount
 These were written before the machines were borrowed. The farm has the trial's shape.
 
 1. Where does the processor time of a loaded leader, a follower, a block server and a mount go, once the convoy is gone? Where do single slow files of the main job wait, from the system call to the leader's log? How much of that is the machines' doing?
+
+## Where single slow files wait
+
+This was `8b4980d2`'s code, in which reads no longer take the leader's mutex, with a patch that was not landed. The load logged each step of each file, the mounts each FUSE request and call, and the servers each call's stages, all by the wall clock.
+A real-time thread on each processor logged every wake-up that came over 2 ms late, which shows when the host had taken that processor away. The logs were joined by thread and by call number, for 20,500 small files in each of two runs.
+The first ran the main job alone, at 1,200 files a second on 96 mounts. The second added 2,400 a second to its busiest directory from the other 704, without listings.
+
+| Mean ms | Alone: the middle tenth | The slowest 1% | With 2,400 more: the middle tenth | The slowest 1% |
+|---|---|---|---|---|
+| **The whole file** | **76** | **314** | **118** | **512** |
+| Between FUSE requests: the kernel, the load, and waits for a processor | 13 | 132 | 23 | 182 |
+| Calls on their way, and the wake-ups at both ends | 26 | 99 | 33 | 95 |
+| Commits: waiting for peers | 17 | 20 | 31 | 42 |
+| Commits: proposal, log and reply | 8 | 11 | 12 | 38 |
+| The leader's rules and admission | 1 | 2 | 2 | 39 |
+| Other partitions: two-phase commits, look-ups behind them, and holdings | 1 | 10 | 1 | 25 |
+| Inside the mount | 4 | 11 | 6 | 13 |
+| Recalls | 0 | 2 | 0 | 4 |
+| The kernel's lock of a directory | 0 | 1 | 0 | 8 |
+| *Of the first two, while a processor at either end was taken away* | *4* | *139* | *5* | *47* |
+| The floor: seven round trips to servers that do nothing, median and slowest 1% | 25 | 78 | 30 | 98 |
+
+The rows leave out block servers, late timers, and some steps that the join missed.
+
+1. **The untraced 320 ms have no one cause in Paddock.** A file is handed from one thread to another in 61 FUSE requests and about seven calls, and each hand-over can meet a processor that is stolen or busy. One render node of the eight had two thirds of the slowest files in each run. Alone, it had lost 30% of its time to its host.
+   So the tail is the number of hand-overs times the machines' jitter, and the way to shorten it is to make fewer requests.
+2. **On good machines, the first file in a new directory decides the slowest 1%.** On the five best render nodes such files were 2% of all and 37% of the slowest 1%. They took 140 ms, where the next file there took 61.
+   They wait in turn for the `mkdir`'s prepare and decision (33 ms), for two look-ups, of which the first waits for the second partition to finish (19), and for the commit that marks the holding (13).
+3. **A stalled leader stays late for longer than its stall.** One create spent 79 ms in its rule and 69 in admission, of which the leader's processors were taken away for 16.
+4. **The trial's suspects were small here.** No file of the slowest 1% waited long for a free thread, and the kernel's lock and recalls came to 2%.
+
+**A wrong guess.** Leads moved 50 times in 150 s without a fault, and we took that for flapping. It was the busy leader shedding its other partitions at the start of each short run, and taking them back between runs, as it should.
+It did spoil three runs: each run's directory was in another partition, so the leader shed the one that had just become busy. `farm-turns` now keeps a series in one partition.
