@@ -134,17 +134,11 @@ func (l *leader) serveFinish(ctx context.Context, o *outcome) (*wire.Empty, erro
 	})
 }
 
-func (l *leader) finish(h *holder, o *outcome) (entry *host.Entry, err error) {
-	var changes []change
+func (l *leader) finish(h *holder, o *outcome) (*host.Entry, error) {
+	a := &admission{leader: l, part: &part{}, finishes: h, own: raftlog.Writes(nil).Append(string(o.ID.key(l.term.Partition, preparedTable)), nil)}
 	if o.Committed {
-		changes = h.part.Changes
+		a.part = &h.part
 	}
-	err = l.withCounters(l.ctx, changes, func() (err error) {
-		if h.finishing == nil {
-			h.finishing, err = l.write(raftlog.Writes(nil).Append(string(o.ID.key(l.term.Partition, preparedTable)), nil))
-		}
-		entry = h.finishing
-		return err
-	})
-	return entry, err
+	a.run(l.ctx)
+	return a.entry, a.err
 }

@@ -149,7 +149,7 @@ func TestALoadThatAWriteOvertookGivesTheWrite(t *testing.T) {
 		k := oneStem + "k"
 		lackedAt := l.term.Committed()
 		c.put(k, "new")
-		if value, at := l.catchUp(l.window.shardOf(hashOf(k)), k, nil, lackedAt); string(value) != "new" || at != l.term.Committed() {
+		if value, at := l.catchUp(k, nil, lackedAt); string(value) != "new" || at != l.term.Committed() {
 			t.Errorf("wrong read: %q as of %d", value, at)
 		}
 		l.expectGlances(t, k, "new")
@@ -162,7 +162,7 @@ func TestALoadThatAForgottenWriteOvertookIsNeitherCachedNorValid(t *testing.T) {
 		lackedAt := l.term.Committed()
 		c.put(k, "new")
 		l.forget(c)
-		_, at := l.catchUp(l.window.shardOf(hashOf(k)), k, nil, lackedAt)
+		_, at := l.catchUp(k, nil, lackedAt)
 		if err := l.validateGlance(t.Context(), &part{Term: l.term.Number, Reads: []read{{From: k, At: at}}}); err != errConflict {
 			t.Errorf("wrong read: a glance at the old value gave %v", err)
 		}

@@ -132,9 +132,10 @@ func (l *leader) get(ctx context.Context, k kv.Key, place ticket) (value []byte,
 	if err := l.awaitReadable(ctx, read{From: k}, place); err != nil {
 		return nil, 0, err
 	}
-	s := l.window.shardOf(hashOf(k))
+	hash := hashOf(k)
+	s := l.window.shardOf(hash)
 	at = l.lockShard(s)
-	value, found := l.window.use(s, k, at)
+	value, found := l.window.use(k, hash, at)
 	s.mu.Unlock()
 	if found {
 		return value, at, nil
@@ -142,19 +143,21 @@ func (l *leader) get(ctx context.Context, k kv.Key, place ticket) (value []byte,
 	if value, err = l.load(k); err != nil {
 		return nil, 0, err
 	}
-	value, at = l.catchUp(s, k, value, at)
+	value, at = l.catchUp(k, value, at)
 	return value, at, nil
 }
 
 // catchUp is for a value that was loaded because the window lacked it at an entry. The state may have had later entries by then.
-func (l *leader) catchUp(s *shard, k kv.Key, loaded []byte, lackedAt host.Seq) (value []byte, at host.Seq) {
+func (l *leader) catchUp(k kv.Key, loaded []byte, lackedAt host.Seq) (value []byte, at host.Seq) {
+	hash := hashOf(k)
+	s := l.window.shardOf(hash)
 	at = l.lockShard(s)
-	value, found := l.window.use(s, k, at)
+	value, found := l.window.use(k, hash, at)
 	if !found {
 		if value = loaded; lackedAt < s.floor {
 			at = lackedAt // it may have been written and forgotten meanwhile
 		}
-		l.window.fill(s, k, loaded, lackedAt)
+		l.window.fill(k, hash, loaded, lackedAt)
 	}
 	s.mu.Unlock()
 	if l.window.isFull() {

@@ -49,37 +49,40 @@ type generation struct {
 // such as a file's extents, and need not be compared with the writes to any other.
 const stemBytes = 2 + 1 + 8
 
+// A write points into the pages of its generation's values.
 type write struct {
-	key   kv.Key
-	value []byte
-	seq   host.Seq
+	version
 	// previous is the generation's write before it in the same slot of stems, counting from 1.
 	previous int32
 }
+
+const writeBytes = 32
 
 func (w *window) init(generationBytes int) {
 	slots := 1 << min(max(bits.Len(uint(generationBytes>>10)), 6), 15)
 	w.generationBytes, w.keyWritten, w.stemWritten = generationBytes, make([]host.Seq, slots), make([]atomicSeq, slots)
 	w.young.stems, w.old.stems = make([]int32, slots), make([]int32, slots)
+	// Each shard has a page that is partly empty.
+	w.shards = make([]shard, 1<<min(max(bits.Len(uint(generationBytes/(32*pageBytes))), 1), 8))
 }
 
-// slot uses other bits of the hash than shardOf does.
 func slot[T any](table []T, hash uint64) *T { return &table[hash>>32&uint64(len(table)-1)] }
 
-func (w *window) write(k kv.Key, value []byte, seq, committed host.Seq) {
-	g, hash, stemHash := &w.young, hashOf(k), hashOf(stemOf(k))
-	w.shardOf(hash).remember(k, version{value: value, seq: seq}, committed)
-	*slot(w.keyWritten, hash), w.latest = seq, seq
-	last := slot(g.stems, stemHash)
-	if written := slot(w.stemWritten, stemHash); written.load() != seq {
-		written.store(seq)
-	} else if *last > 0 && g.writes[*last-1].key == k {
-		g.writes[*last-1].value = value // a busy counter is written hundreds of times in one entry
+func (w *window) write(k kv.Key, value []byte, seq host.Seq) {
+	hash := hashOf(k)
+	v, grown, isNew := w.remember(k, hash, value, seq)
+	if !isNew {
 		return
 	}
-	w.youngBytes.Add(cost(k, value))
-	g.writes = append(g.writes, write{k, value, seq, *last})
+	g, stemHash := &w.young, hashOf(stemOf(k))
+	*slot(w.keyWritten, hash), w.latest = seq, seq
+	if written := slot(w.stemWritten, stemHash); written.load() != seq {
+		written.store(seq)
+	}
+	last := slot(g.stems, stemHash)
+	g.writes = append(g.writes, write{v, *last})
 	*last = int32(len(g.writes))
+	w.youngBytes.Add(int64(grown + writeBytes))
 }
 
 func (w *window) isFull() bool { return w.youngBytes.Load() >= int64(w.generationBytes) }
@@ -87,10 +90,10 @@ func (w *window) isFull() bool { return w.youngBytes.Load() >= int64(w.generatio
 // age drops the old generation, unless that would raise the floor beyond keep.
 func (w *window) age(keep host.Seq) {
 	if n := len(w.old.writes); n > 0 {
-		if w.old.writes[n-1].seq > keep {
+		if w.old.writes[n-1].seq() > keep {
 			return
 		}
-		w.floor.store(w.old.writes[n-1].seq)
+		w.floor.store(w.old.writes[n-1].seq())
 	}
 	w.dropOld(w.floor.load())
 	clear(w.old.writes)
@@ -112,14 +115,14 @@ func (w *window) overwriter(r read, through host.Seq) host.Seq {
 	}
 	floor := w.floor.load()
 	if r.To == "" {
-		if v, known := w.peek(r.From); known && v.seq > r.At && v.seq <= through {
-			return v.seq
-		} else if r.At >= floor && (!known || v.seq <= r.At) {
+		if v := w.peek(r.From); v != nil && v.seq() > r.At && v.seq() <= through {
+			return v.seq()
+		} else if r.At >= floor && (v == nil || v.seq() <= r.At) {
 			return 0
 		}
 	}
 	for written := range w.since(r, through) {
-		return written.seq
+		return written.seq()
 	}
 	if r.At < floor {
 		return floor
@@ -130,7 +133,7 @@ func (w *window) overwriter(r read, through host.Seq) host.Seq {
 // between returns, as changes in their order, the writes to what r reads that come after r.At and no later than through.
 func (w *window) between(r read, through host.Seq) (changes []change) {
 	for written := range w.since(r, through) {
-		changes = append(changes, change{Key: written.key, Value: written.value})
+		changes = append(changes, change{Key: written.key(), Value: written.value()})
 	}
 	slices.Reverse(changes)
 	return changes
@@ -145,9 +148,9 @@ func (w *window) since(r read, through host.Seq) iter.Seq[*write] {
 			if narrow {
 				n = int(*slot(g.stems, hashOf(stem)))
 			}
-			for n > 0 && g.writes[n-1].seq > r.At {
+			for n > 0 && g.writes[n-1].seq() > r.At {
 				written := &g.writes[n-1]
-				if written.seq <= through && r.covers(written.key) && !yield(written) {
+				if written.seq() <= through && r.covers(written.key()) && !yield(written) {
 					return
 				}
 				if n--; narrow {

@@ -20,13 +20,13 @@ func TestTheWindowFindsExactlyTheWritesThatARangeCovers(t *testing.T) {
 	}
 	var w window
 	w.init(0)
-	var all []write
+	var all []read
 	for seq := host.Seq(1); seq <= 400; seq++ {
 		if seq%150 == 0 {
 			w.age(seq)
 		}
-		all = append(all, write{key: key(), seq: seq})
-		w.write(all[seq-1].key, nil, seq, seq-1)
+		all = append(all, read{From: key(), At: seq})
+		w.write(all[seq-1].From, nil, seq)
 	}
 	for range 5000 {
 		r := read{From: key(), At: w.floor.load() + host.Seq(random.IntN(200))}
@@ -34,11 +34,11 @@ func TestTheWindowFindsExactlyTheWritesThatARangeCovers(t *testing.T) {
 		through := r.At + host.Seq(random.IntN(200))
 		var got, want []host.Seq
 		for written := range w.since(r, through) {
-			got = append(got, written.seq)
+			got = append(got, written.seq())
 		}
 		for _, written := range slices.Backward(all) {
-			if r.At < written.seq && written.seq <= through && r.covers(written.key) {
-				want = append(want, written.seq)
+			if r.At < written.At && written.At <= through && r.covers(written.From) {
+				want = append(want, written.At)
 			}
 		}
 		if !slices.Equal(got, want) {

@@ -9,15 +9,15 @@ func TestTheStoresTestsMissEachSafeguardOfARead(t *testing.T) {
 		patch patch
 		test  string
 	}{
-		"the mark of an admission":      {patch{"store/leader.go", "l.entering.store(committed + 1)", ""}, stalled},
-		"the notice of a deadline":      {patch{"store/leader.go", "l.expect(deadline); ", ""}, stalled},
+		"the mark of an admission":      {patch{"store/admission.go", "l.entering.store(l.term.Committed() + 1)", ""}, stalled},
+		"the notice of a deadline":      {patch{"store/admission.go", "l.expect(a.deadline); ", ""}, stalled},
 		"the order of two loads":        {patch{"store/reads.go", "at := committed()\n\tfrom := entering()", "from := entering(); at := committed()"}, "TestNoEntryIsSettled"},
 		"the second look":               {patch{"store/reads.go", "if !found {", "if found = false; !found {"}, "TestALoadThatAWriteOvertook"},
 		"the floor of a cached value":   {patch{"store/values.go", " && at >= s.floor", ""}, forgotten},
 		"the floor of a load":           {patch{"store/reads.go", "lackedAt < s.floor", "false"}, forgotten},
 		"the floor of a glance":         {patch{"store/reads.go", "if asOf >= l.window.floor.load() {", "if true {"}, forgotten},
 		"the floor of a mirror":         {patch{"store/mirror.go", "m.span.At < now || ", ""}, "TestAMirrorThatFallsBehind"},
-		"the earlier versions":          {patch{"store/values.go", "earlier.seq <= committed", "true"}, "TestAReadFindsTheLastCommitted"},
+		"the earlier versions":          {patch{"store/versions.go", "uint32(before), ", "uint32(before) & 0, "}, "TestAReadFindsTheLastCommitted"},
 		"the compare of a glance":       {patch{"store/reads.go", "max(last, prepared, ", "max(prepared, "}, "TestAGlanceIsOfItsLastRead"},
 		"the count of prepared changes": {patch{"store/preparations.go", "p.through.store(unfinished)", ""}, prepared},
 		"the entry of a finished part":  {patch{"store/participant.go", "-1, entry.Seq)", "-1, 0)"}, prepared},
