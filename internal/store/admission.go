@@ -22,7 +22,7 @@ type admission struct {
 	finishes *holder
 
 	// cold has the counters that the window lacked at the entry lackedAt.
-	cold     []pair
+	cold     []kv.Pair
 	lackedAt host.Seq
 
 	entry    *host.Entry
@@ -110,7 +110,7 @@ func (l *leader) write(own raftlog.Writes) (*host.Entry, error) {
 
 // resolve turns changes into the values that they leave, so that followers have nothing to read.
 // That is right only if it returns no cold counters, which are those that the window lacks.
-func (l *leader) resolve(resolved []pair, changes []change) (_, cold []pair) {
+func (l *leader) resolve(resolved []kv.Pair, changes []change) (_, cold []kv.Pair) {
 	var index map[kv.Key]int // of each key's last value, plus one, if there are too many to search
 	if len(changes) > searchedChanges {
 		index = map[kv.Key]int{}
@@ -118,14 +118,14 @@ func (l *leader) resolve(resolved []pair, changes []change) (_, cold []pair) {
 	for i := range changes {
 		c, at := &changes[i], len(resolved)
 		if c.Op == opPut {
-			resolved = append(resolved, pair{c.Key, c.newValue()})
+			resolved = append(resolved, kv.Pair{Key: c.Key, Value: c.newValue()})
 		} else {
 			if at = lastIndex(resolved, index, c.Key); at < 0 {
-				at, resolved = len(resolved), append(resolved, pair{Key: c.Key})
+				at, resolved = len(resolved), append(resolved, kv.Pair{Key: c.Key})
 				if v := l.window.peek(c.Key); v != nil {
 					resolved[at].Value = v.value()
 				} else {
-					cold = append(cold, pair{Key: c.Key})
+					cold = append(cold, kv.Pair{Key: c.Key})
 				}
 			}
 			resolved[at].Value = c.applyTo(resolved[at].Value)
@@ -137,7 +137,7 @@ func (l *leader) resolve(resolved []pair, changes []change) (_, cold []pair) {
 	return resolved, cold
 }
 
-func lastIndex(pairs []pair, index map[kv.Key]int, k kv.Key) int {
+func lastIndex(pairs []kv.Pair, index map[kv.Key]int, k kv.Key) int {
 	if index != nil {
 		return index[k] - 1
 	}

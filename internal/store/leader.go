@@ -53,7 +53,7 @@ type leader struct {
 	due []dueEntry
 	// writes and resolved are scratch.
 	writes   raftlog.Writes
-	resolved []pair
+	resolved []kv.Pair
 }
 
 // The windows take an eighth of the memory if the server leads its share of the partitions.

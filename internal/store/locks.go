@@ -46,8 +46,9 @@ func (c *change) mode() mode {
 type holder struct {
 	released chan struct{}
 	// timer makes claims lapse, or sends a prepared part to ask its outcome.
-	timer  *time.Timer
-	points []kv.Key
+	timer *time.Timer
+	// points are the keys that it has locked, and stems are where it has ranges.
+	points, stems []kv.Key
 
 	// For claims.
 	ticket ticket
@@ -72,71 +73,113 @@ type rangeLock struct {
 	span read
 }
 
-// A lockTable is usually empty, and then costs a transaction nothing.
+// A lockTable is usually empty, and then costs a transaction nothing. Otherwise each key costs it only the locks on that key's stem.
 type lockTable struct {
-	points map[kv.Key][]lock
-	ranges []rangeLock
-	// stems counts the points of each, so that a scan of another need not look through them all.
-	stems map[kv.Key]int
+	stems map[kv.Key]*stemLocks
+	// wide has the ranges that go beyond one stem.
+	wide []rangeLock
 }
 
-func (t *lockTable) isEmpty() bool { return len(t.points) == 0 && len(t.ranges) == 0 }
+type stemLocks struct {
+	points map[kv.Key][]lock
+	ranges []rangeLock
+}
+
+func (t *lockTable) isEmpty() bool { return len(t.stems) == 0 && len(t.wide) == 0 }
 
 func (t *lockTable) add(h *holder, span read, m mode) {
 	span.At = 0
-	if l := (lock{h, m}); span.To != "" {
-		if !slices.Contains(t.ranges, rangeLock{l, span}) {
-			t.ranges = append(t.ranges, rangeLock{l, span})
+	l := rangeLock{lock{h, m}, span}
+	stem, narrow := span.stem()
+	if !narrow {
+		if !slices.Contains(t.wide, l) {
+			t.wide = append(t.wide, l)
 		}
-	} else if !slices.Contains(t.points[span.From], l) {
-		if t.points == nil {
-			t.points, t.stems = map[kv.Key][]lock{}, map[kv.Key]int{}
+		return
+	}
+	s := t.stems[stem]
+	if s == nil {
+		if s = (&stemLocks{points: map[kv.Key][]lock{}}); t.stems == nil {
+			t.stems = map[kv.Key]*stemLocks{}
 		}
-		t.stems[stemOf(span.From)]++
-		t.points[span.From], h.points = append(t.points[span.From], l), append(h.points, span.From)
+		t.stems[stem] = s
+	}
+	switch k := span.From; {
+	case span.To == "" && !slices.Contains(s.points[k], l.lock):
+		s.points[k], h.points = append(s.points[k], l.lock), append(h.points, k)
+	case span.To != "" && !slices.Contains(s.ranges, l):
+		s.ranges, h.stems = append(s.ranges, l), append(h.stems, stem)
 	}
 }
 
 func (t *lockTable) release(h *holder) {
+	isOwn := func(l rangeLock) bool { return l.holder == h }
 	for _, k := range h.points {
-		if t.points[k] = slices.DeleteFunc(t.points[k], func(l lock) bool { return l.holder == h }); len(t.points[k]) == 0 {
-			delete(t.points, k)
-		}
-		if t.stems[stemOf(k)]--; t.stems[stemOf(k)] == 0 {
-			delete(t.stems, stemOf(k))
-		}
+		t.thin(stemOf(k), func(s *stemLocks) {
+			if s.points[k] = slices.DeleteFunc(s.points[k], func(l lock) bool { return l.holder == h }); len(s.points[k]) == 0 {
+				delete(s.points, k)
+			}
+		})
 	}
-	t.ranges = slices.DeleteFunc(t.ranges, func(l rangeLock) bool { return l.holder == h })
+	for _, stem := range h.stems {
+		t.thin(stem, func(s *stemLocks) { s.ranges = slices.DeleteFunc(s.ranges, isOwn) })
+	}
+	t.wide = slices.DeleteFunc(t.wide, isOwn)
 	if h.timer != nil {
 		h.timer.Stop()
 	}
 	close(h.released)
 }
 
+// thin removes some of a stem's locks, if it has any left.
+func (t *lockTable) thin(stem kv.Key, remove func(*stemLocks)) {
+	if s := t.stems[stem]; s != nil {
+		if remove(s); len(s.points) == 0 && len(s.ranges) == 0 {
+			delete(t.stems, stem)
+		}
+	}
+}
+
 // over yields the locks that overlap the span.
 func (t *lockTable) over(span read) iter.Seq[lock] {
 	return func(yield func(lock) bool) {
-		each := func(locks []lock) bool {
-			return !slices.ContainsFunc(locks, func(l lock) bool { return !yield(l) })
-		}
-		for _, l := range t.ranges {
-			if (l.span.covers(span.From) || span.covers(l.span.From)) && !yield(l.lock) {
-				return
-			}
-		}
-		if span.To == "" {
-			each(t.points[span.From])
+		if !eachRange(t.wide, span, yield) {
 			return
 		}
-		if stem, narrow := span.stem(); narrow && t.stems[stem] == 0 {
+		if stem, narrow := span.stem(); narrow {
+			t.stems[stem].each(span, yield)
 			return
 		}
-		for k, locks := range t.points {
-			if span.covers(k) && !each(locks) {
+		for _, s := range t.stems {
+			if !s.each(span, yield) {
 				return
 			}
 		}
 	}
+}
+
+func eachRange(ranges []rangeLock, span read, yield func(lock) bool) (more bool) {
+	return !slices.ContainsFunc(ranges, func(l rangeLock) bool {
+		return (l.span.covers(span.From) || span.covers(l.span.From)) && !yield(l.lock)
+	})
+}
+
+func (s *stemLocks) each(span read, yield func(lock) bool) (more bool) {
+	stops := func(l lock) bool { return !yield(l) }
+	switch {
+	case s == nil:
+		return true
+	case !eachRange(s.ranges, span, yield):
+		return false
+	case span.To == "":
+		return !slices.ContainsFunc(s.points[span.From], stops)
+	}
+	for k, locks := range s.points {
+		if span.covers(k) && slices.ContainsFunc(locks, stops) {
+			return false
+		}
+	}
+	return true
 }
 
 // blocks reports whether l stands in the way of a use of its key.

@@ -13,6 +13,7 @@ import (
 //msgp:replace paddock.Partition with:uint16
 //msgp:replace host.Seq with:uint64
 //msgp:replace kv.Key with:string
+//msgp:replace kv.Pair with:pair
 
 // What one metadata server asks of a partition's leader, for a transaction that it runs or coordinates.
 var (
@@ -84,9 +85,10 @@ type readReply struct {
 	Term uint64
 	// Read is what was covered, which for a range may stop short of what was asked.
 	Read  read
-	Pairs []pair
+	Pairs []kv.Pair
 }
 
+// A pair is how a kv.Pair is sent.
 type pair struct {
 	Key   kv.Key
 	Value []byte

@@ -1084,10 +1084,11 @@ func (z *readReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, uint64(z.Read.At))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pairs)))
 	for za0001 := range z.Pairs {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, string(z.Pairs[za0001].Key))
-		o = msgp.AppendBytes(o, z.Pairs[za0001].Value)
+		o, err = (*pair)(&z.Pairs[za0001]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pairs", za0001)
+			return
+		}
 	}
 	return
 }
@@ -1176,59 +1177,13 @@ func (z *readReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Pairs) >= int(zb0006) {
 			z.Pairs = (z.Pairs)[:zb0006]
 		} else {
-			z.Pairs = make([]pair, zb0006)
+			z.Pairs = make([]kv.Pair, zb0006)
 		}
 		for za0001 := range z.Pairs {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = (*pair)(&z.Pairs[za0001]).UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Pairs", za0001)
 				return
-			}
-			for zb0007 > 0 {
-				{
-					var zb0008 string
-					zb0008, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Pairs", za0001, "Key")
-						return
-					}
-					z.Pairs[za0001].Key = kv.Key(zb0008)
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadBytesHeader(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Pairs", za0001, "Value")
-					return
-				}
-				if zb0009 > z2c18a699limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if z.Pairs[za0001].Value == nil || uint32(cap(z.Pairs[za0001].Value)) < zb0009 {
-					z.Pairs[za0001].Value = make([]byte, zb0009)
-				} else {
-					z.Pairs[za0001].Value = z.Pairs[za0001].Value[:zb0009]
-				}
-				if uint32(len(bts)) < zb0009 {
-					err = msgp.ErrShortBytes
-					return
-				}
-				copy(z.Pairs[za0001].Value, bts[:zb0009])
-				bts = bts[zb0009:]
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1250,7 +1205,7 @@ func (z *readReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *readReply) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(string(z.Read.From)) + msgp.StringPrefixSize + len(string(z.Read.To)) + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Pairs {
-		s += 1 + msgp.StringPrefixSize + len(string(z.Pairs[za0001].Key)) + msgp.BytesPrefixSize + len(z.Pairs[za0001].Value)
+		s += (*pair)(&z.Pairs[za0001]).Msgsize()
 	}
 	return
 }

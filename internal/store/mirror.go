@@ -1,9 +1,7 @@
 package store
 
 import (
-	"cmp"
-	"slices"
-	"sort"
+	"bytes"
 	"strings"
 	"sync"
 	"time"
@@ -24,7 +22,6 @@ const (
 	mirrorShare = 16
 	// rowOverhead is what a row takes besides its key and value, with the room that its chunk keeps for more.
 	rowOverhead      = 80
-	rowsPerChunk     = 128
 	straysPerPacking = rowsPerChunk / 8
 )
 
@@ -43,8 +40,7 @@ type mirror struct {
 	mu        sync.Mutex
 	isEmptied bool
 	span      read
-	chunks    [][]pair // none is empty
-	rows      int
+	rows      sortedRows
 	// bytes is what the rows take, and charged is how much of that the server has been told of.
 	bytes, charged int64
 	// strays counts the rows that have changed and have not been paid for by packing.
@@ -112,7 +108,7 @@ func (l *leader) dropIfIdle(stem kv.Key, m *mirror) {
 
 // empty gives a mirror's memory back, for good. It needs the mirror's mutex.
 func (l *leader) empty(m *mirror) {
-	m.isEmptied, m.chunks, m.bytes = true, nil, 0
+	m.isEmptied, m.rows, m.bytes = true, sortedRows{}, 0
 	l.charge(m)
 	l.mirrors.mu.Lock()
 	defer l.mirrors.mu.Unlock()
@@ -141,15 +137,15 @@ func (l *leader) buildMirror(stem kv.Key, m *mirror) {
 	m.isReady = true
 }
 
-func (l *leader) extend(m *mirror, span read, chunk []pair, err error) bool {
+func (l *leader) extend(m *mirror, span read, chunk []kv.Pair, err error) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.span, m.rows = span, m.rows+len(chunk); len(chunk) > 0 {
+	if m.span = span; len(chunk) > 0 {
 		pack(chunk)
-		m.chunks = append(m.chunks, chunk)
+		m.rows.chunks = append(m.rows.chunks, chunk)
 	}
 	for _, p := range chunk {
-		m.bytes += p.size()
+		m.bytes += sizeOf(p)
 	}
 	if err != nil || m.isEmptied || !l.charge(m) {
 		l.empty(m)
@@ -157,16 +153,20 @@ func (l *leader) extend(m *mirror, span read, chunk []pair, err error) bool {
 	return !m.isEmptied
 }
 
-func (p pair) size() int64 { return int64(len(p.Key) + len(p.Value) + rowOverhead) }
+func sizeOf(p kv.Pair) int64 {
+	if p.Key == "" {
+		return 0
+	}
+	return int64(len(p.Key) + len(p.Value) + rowOverhead)
+}
 
 // scanMirror answers as of the present, or reports false if the mirror has fallen behind the window or grown too large.
 func (l *leader) scanMirror(m *mirror, reply *readReply, limit int) bool {
+	pairs := make([]kv.Pair, 0, min(limit, 8*rowsPerChunk)) // first, since it may have to help the garbage collector
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if now := l.term.Committed(); m.span.At < now && !m.isEmptied {
-		for _, c := range l.advance(&m.span) {
-			m.apply(pair{c.Key, c.Value})
-		}
+		m.apply(l.advance(&m.span))
 		if m.span.At < now || !l.charge(m) {
 			l.empty(m)
 		}
@@ -174,74 +174,33 @@ func (l *leader) scanMirror(m *mirror, reply *readReply, limit int) bool {
 	if m.isEmptied {
 		return false
 	}
-	for ; m.strays > straysPerPacking && len(m.chunks) > 0; m.strays -= straysPerPacking {
-		m.packed = (m.packed + 1) % len(m.chunks)
-		pack(m.chunks[m.packed])
+	for ; m.strays > straysPerPacking && len(m.rows.chunks) > 0; m.strays -= straysPerPacking {
+		m.packed = (m.packed + 1) % len(m.rows.chunks)
+		pack(m.rows.chunks[m.packed])
 	}
-	reply.Read.At, reply.Pairs = m.span.At, make([]pair, 0, min(limit, m.rows))
 	size := 0
-	for c, i, _ := m.find(reply.Read.From); c < len(m.chunks); c, i = c+1, 0 {
-		for _, p := range m.chunks[c][i:] {
-			if p.Key >= reply.Read.To {
-				return true
-			}
-			if reply.Pairs, size = append(reply.Pairs, p), size+len(p.Key)+len(p.Value); len(reply.Pairs) >= limit || size >= scanBytes {
-				reply.Read.To = p.Key + "\x00"
+	reply.Read.At = m.span.At
+	for run := range m.rows.runs(kv.Range{From: reply.Read.From, To: reply.Read.To}) {
+		for i := range run {
+			if size += len(run[i].Key) + len(run[i].Value); len(pairs)+i+1 >= limit || size >= scanBytes {
+				reply.Pairs, reply.Read.To = append(pairs, run[:i+1]...), run[i].Key+"\x00"
 				return true
 			}
 		}
+		pairs = append(pairs, run...)
 	}
+	reply.Pairs = pairs
 	return true
 }
 
-// find returns where k is, or belongs.
-func (m *mirror) find(k kv.Key) (c, i int, found bool) {
-	if len(m.chunks) == 0 {
-		return 0, 0, false
-	}
-	c = max(sort.Search(len(m.chunks), func(c int) bool { return m.chunks[c][0].Key > k })-1, 0)
-	i, found = slices.BinarySearchFunc(m.chunks[c], k, func(p pair, k kv.Key) int { return cmp.Compare(p.Key, k) })
-	return c, i, found
-}
-
-// pack moves a chunk's keys and values side by side. A listing otherwise misses the processor's cache twice for each name.
-func pack(chunk []pair) {
-	var keyBytes, valueBytes int
-	for _, p := range chunk {
-		keyBytes, valueBytes = keyBytes+len(p.Key), valueBytes+len(p.Value)
-	}
-	var keys strings.Builder
-	keys.Grow(keyBytes)
-	values := make([]byte, 0, valueBytes)
-	for i, p := range chunk {
-		keys.WriteString(string(p.Key))
-		values = append(values, p.Value...)
-		chunk[i] = pair{kv.Key(keys.String()[keys.Len()-len(p.Key):]), slices.Clip(values[len(values)-len(p.Value):])}
-	}
-}
-
-func (m *mirror) apply(p pair) {
-	c, i, found := m.find(p.Key)
-	if m.strays++; found {
-		m.bytes -= m.chunks[c][i].size()
-	}
-	if p.Value != nil {
-		m.bytes += p.size()
-	}
-	switch {
-	case found && p.Value != nil:
-		m.chunks[c][i] = p
-	case found:
-		if m.rows, m.chunks[c] = m.rows-1, slices.Delete(m.chunks[c], i, i+1); len(m.chunks[c]) == 0 {
-			m.chunks = slices.Delete(m.chunks, c, c+1)
-		}
-	case p.Value == nil:
-	case len(m.chunks) == 0:
-		m.rows, m.chunks = 1, [][]pair{{p}}
-	default:
-		if m.rows, m.chunks[c] = m.rows+1, slices.Insert(m.chunks[c], i, p); len(m.chunks[c]) >= 2*rowsPerChunk {
-			m.chunks = slices.Insert(m.chunks, c+1, slices.Clone(m.chunks[c][rowsPerChunk:]))
-			m.chunks[c] = slices.Delete(m.chunks[c], rowsPerChunk, len(m.chunks[c]))
+// apply copies the writes, or each would keep a page of the window from being freed.
+func (m *mirror) apply(writes []kv.Pair) {
+	for _, w := range writes {
+		if w.Value == nil {
+			m.bytes -= sizeOf(m.rows.remove(w.Key))
+		} else {
+			m.bytes += sizeOf(w) - sizeOf(m.rows.put(kv.Pair{Key: kv.Key(strings.Clone(string(w.Key))), Value: bytes.Clone(w.Value)}))
 		}
 	}
+	m.strays += len(writes)
 }

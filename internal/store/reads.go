@@ -186,11 +186,11 @@ func (l *leader) readFailure(err error) error {
 }
 
 // loadRange returns the first pairs of r, and where it stopped.
-func (l *leader) loadRange(r kv.Range, limit int) (pairs []pair, end kv.Key, _ error) {
+func (l *leader) loadRange(r kv.Range, limit int) (pairs []kv.Pair, end kv.Key, _ error) {
 	return l.loadRows(r, limit, false)
 }
 
-func (l *leader) loadRows(r kv.Range, limit int, keysOnly bool) (pairs []pair, end kv.Key, _ error) {
+func (l *leader) loadRows(r kv.Range, limit int, keysOnly bool) (pairs []kv.Pair, end kv.Key, _ error) {
 	d := l.term.Disk
 	if err := d.Hold(); err != nil {
 		return nil, "", err
@@ -202,7 +202,7 @@ func (l *leader) loadRows(r kv.Range, limit int, keysOnly bool) (pairs []pair, e
 	}
 	end = r.To
 	for size, more := 0, iter.First(); more; more = iter.Next() {
-		p := pair{Key: kv.Key(iter.Key())}
+		p := kv.Pair{Key: kv.Key(iter.Key())}
 		if !keysOnly {
 			p.Value = bytes.Clone(iter.Value())
 		}
@@ -220,7 +220,7 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 	if request.To == "" {
 		var value []byte
 		if value, reply.Read.At, err = l.get(ctx, request.From, request.Ticket); value != nil {
-			reply.Pairs = []pair{{Value: value}}
+			reply.Pairs = []kv.Pair{{Value: value}}
 		}
 		return reply, err
 	}
@@ -243,7 +243,7 @@ func (l *leader) serveRead(ctx context.Context, request *readRequest) (reply *re
 // advance moves a scan on to the present, and returns the writes that it must take in for that.
 // Otherwise a scan that takes longer than the time between two writes to its range would always lose, and then claim the range.
 // It leaves behind a scan that has fallen below the window's floor.
-func (l *leader) advance(scan *read) (missed []change) {
+func (l *leader) advance(scan *read) (missed []kv.Pair) {
 	if now, ok := l.settled(); ok && l.window.isStill(*scan) {
 		scan.At = now
 		return nil

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -21,6 +20,8 @@ const (
 	maxChangeBytes = 8 << 20
 	// Beyond searchedChanges, a transaction finds its own changes by an index.
 	searchedChanges = 32
+	// spareBytes is enough for the values of most transactions.
+	spareBytes = 384
 )
 
 // A tx is the Tx of one Update or View, through all its attempts.
@@ -37,9 +38,11 @@ type tx struct {
 	parts       []part
 	changeBytes int
 	// puts is the latest put of each key, once there are too many to search.
-	puts map[kv.Key][]byte
+	puts *sortedRows
 	// fetched has the values that Prefetch has read and compared.
 	fetched map[kv.Key][]byte
+	// spare is empty, and has room for values.
+	spare []byte
 	// broken is why a read failed, and failure what Fail was given.
 	broken, failure error
 
@@ -149,18 +152,38 @@ func (t *tx) Peek(k kv.Key) []byte {
 	return value
 }
 
-func (t *tx) ownPut(p *part, k kv.Key) (value []byte, own bool) {
+// isIndexed reports whether puts is in use.
+func (t *tx) isIndexed(p *part) bool {
 	if t.puts == nil && len(p.Changes) > searchedChanges {
-		t.puts = map[kv.Key][]byte{}
+		t.puts = new(sortedRows)
 		for _, p := range t.parts {
 			for _, c := range p.Changes {
 				t.index(c)
 			}
 		}
 	}
-	if t.puts != nil {
-		value, own = t.puts[k]
-		return value, own
+	return t.puts != nil
+}
+
+// ownPuts returns the transaction's puts and deletes within r.
+func (t *tx) ownPuts(p *part, r kv.Range) (puts []kv.Pair) {
+	if t.isIndexed(p) {
+		for run := range t.puts.runs(r) {
+			puts = append(puts, run...)
+		}
+		return puts
+	}
+	for i := range p.Changes {
+		if c := &p.Changes[i]; c.Op == opPut && r.Contains(c.Key) {
+			puts = append(puts, kv.Pair{Key: c.Key, Value: c.Value})
+		}
+	}
+	return puts
+}
+
+func (t *tx) ownPut(p *part, k kv.Key) (value []byte, own bool) {
+	if t.isIndexed(p) {
+		return t.puts.get(k)
 	}
 	for i := len(p.Changes) - 1; i >= 0; i-- {
 		if c := &p.Changes[i]; c.Op == opPut && c.Key == k {
@@ -172,7 +195,7 @@ func (t *tx) ownPut(p *part, k kv.Key) (value []byte, own bool) {
 
 func (t *tx) index(c change) {
 	if t.puts != nil && c.Op == opPut {
-		t.puts[c.Key] = c.Value
+		t.puts.put(kv.Pair{Key: c.Key, Value: c.Value})
 	}
 }
 
@@ -220,48 +243,33 @@ func (t *tx) scan(r kv.Range, limit int, keysOnly bool) (pairs []kv.Pair) {
 		if reply == nil {
 			return nil
 		}
-		visible := overlay(reply.Pairs, p.Changes, kv.Range{From: r.From, To: reply.Read.To})
-		pairs = slices.Grow(pairs, len(visible))
-		for _, stored := range visible {
-			pairs = append(pairs, kv.Pair(stored))
+		covered := kv.Range{From: r.From, To: reply.Read.To}
+		visible := overlay(reply.Pairs, t.ownPuts(p, covered), covered)
+		if pairs == nil {
+			pairs = visible
+		} else {
+			pairs = append(pairs, visible...)
 		}
 		r.From, hidden = reply.Read.To, hidden+max(len(reply.Pairs)-len(visible), 0)
 	}
 	return pairs[:max(min(len(pairs), limit), 0)]
 }
 
-// overlay returns the stored pairs of a range as some puts and deletes leave them.
-func overlay(pairs []pair, changes []change, r kv.Range) []pair {
-	var puts []pair
-	for i := range changes {
-		if c := &changes[i]; c.Op == opPut && r.Contains(c.Key) {
-			puts = append(puts, pair{c.Key, c.Value})
-		}
-	}
-	if puts == nil {
-		return pairs
-	}
-	slices.SortStableFunc(puts, func(a, b pair) int { return cmp.Compare(a.Key, b.Key) })
-	merged := make([]pair, 0, len(pairs)+len(puts))
-	for _, put := range puts {
-		for len(pairs) > 0 && pairs[0].Key <= put.Key {
-			merged, pairs = append(merged, pairs[0]), pairs[1:]
-		}
-		if last := len(merged) - 1; last >= 0 && merged[last].Key == put.Key {
-			merged = merged[:last]
-		}
-		if put.Value != nil {
-			merged = append(merged, put)
-		}
-	}
-	return append(merged, pairs...)
-}
-
 func (t *tx) Put(k kv.Key, value []byte) {
 	if len(value) == 0 {
 		t.Fail(errors.New("a value must not be empty"))
 	}
-	t.change(change{Key: k, Value: bytes.Clone(value)})
+	t.change(change{Key: k, Value: t.keep(value)})
+}
+
+// keep copies a value. The small ones of a transaction share an allocation, which no later attempt overwrites.
+func (t *tx) keep(value []byte) []byte {
+	if len(value) > cap(t.spare) {
+		t.spare = make([]byte, 0, max(len(value), min(max(t.changeBytes, spareBytes), 16*spareBytes)))
+	}
+	kept := append(t.spare, value...)
+	t.spare = kept[len(kept):]
+	return slices.Clip(kept)
 }
 
 func (t *tx) Delete(k kv.Key)           { t.change(change{Key: k}) }

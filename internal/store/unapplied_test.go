@@ -72,7 +72,7 @@ func TestAScanTakesInTheWritesThatCameMeanwhileIfTheWindowHasThemAll(t *testing.
 		if !loses() {
 			t.Fatal("a scan that missed a write was valid")
 		}
-		pairs := overlay([]pair{{key(0, "b"), []byte("old")}}, l.advance(&scan), kv.Range{From: scan.From, To: scan.To})
+		pairs := overlay([]kv.Pair{{Key: key(0, "b"), Value: []byte("old")}}, l.advance(&scan), kv.Range{From: scan.From, To: scan.To})
 		if len(pairs) != 1 || pairs[0].Key != key(0, "c") || loses() {
 			t.Errorf("the scan has %q, and loses: %v", pairs, loses())
 		}

@@ -130,13 +130,13 @@ func (w *window) overwriter(r read, through host.Seq) host.Seq {
 	return 0
 }
 
-// between returns, as changes in their order, the writes to what r reads that come after r.At and no later than through.
-func (w *window) between(r read, through host.Seq) (changes []change) {
+// between returns, in their order, the writes to what r reads that come after r.At and no later than through.
+func (w *window) between(r read, through host.Seq) (writes []kv.Pair) {
 	for written := range w.since(r, through) {
-		changes = append(changes, change{Key: written.key(), Value: written.value()})
+		writes = append(writes, kv.Pair{Key: written.key(), Value: written.value()})
 	}
-	slices.Reverse(changes)
-	return changes
+	slices.Reverse(writes)
+	return writes
 }
 
 // since yields, latest first, the writes to what r reads that come after r.At and no later than through.

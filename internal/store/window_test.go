@@ -9,15 +9,21 @@ import (
 	"github.com/paddockfs/paddock/internal/store/host"
 )
 
+func randomKey(random *rand.Rand) kv.Key {
+	k := []byte("\x00\x01tabcdef")
+	for range random.IntN(5) { // so that keys end before, at and after the end of a stem
+		k = append(k, "\x00\x01\xff"[random.IntN(3)])
+	}
+	return kv.Key(k)
+}
+
+func randomRead(random *rand.Rand) read {
+	from := randomKey(random)
+	return read{From: from, To: []kv.Key{"", randomKey(random), kv.Prefix(from).To, kv.Prefix(stemOf(from)).To}[random.IntN(4)]}
+}
+
 func TestTheWindowFindsExactlyTheWritesThatARangeCovers(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	key := func() kv.Key {
-		k := []byte("\x00\x01tabcdef")
-		for range random.IntN(5) { // so that keys end before, at and after the end of a stem
-			k = append(k, "\x00\x01\xff"[random.IntN(3)])
-		}
-		return kv.Key(k)
-	}
 	var w window
 	w.init(0)
 	var all []read
@@ -25,12 +31,12 @@ func TestTheWindowFindsExactlyTheWritesThatARangeCovers(t *testing.T) {
 		if seq%150 == 0 {
 			w.age(seq)
 		}
-		all = append(all, read{From: key(), At: seq})
+		all = append(all, read{From: randomKey(random), At: seq})
 		w.write(all[seq-1].From, nil, seq)
 	}
 	for range 5000 {
-		r := read{From: key(), At: w.floor.load() + host.Seq(random.IntN(200))}
-		r.To = []kv.Key{"", key(), kv.Prefix(r.From).To, kv.Prefix(stemOf(r.From)).To}[random.IntN(4)]
+		r := randomRead(random)
+		r.At = w.floor.load() + host.Seq(random.IntN(200))
 		through := r.At + host.Seq(random.IntN(200))
 		var got, want []host.Seq
 		for written := range w.since(r, through) {
