@@ -7,8 +7,8 @@ import (
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
-// Once crowdedSteps are queued, each connection may add only one more.
-const crowdedSteps = 128
+// Once crowdedSteps are queued, which is a few milliseconds of work, each connection may add only one more.
+const crowdedSteps = 1024
 
 // A combiner runs short steps under a lock, in the order of their arrival (flat combining).
 //
@@ -21,12 +21,12 @@ type combiner struct {
 
 	mu     sync.Mutex
 	busy   bool // some goroutine is running steps, and will see to the queue
-	queued []queuedStep
+	queued []*queuedStep
 }
 
 type queuedStep struct {
 	run  func()
-	done chan struct{} // nil if nobody waits
+	done sync.WaitGroup
 }
 
 // do returns once the step has run. The caller must not hold the lock.
@@ -34,28 +34,36 @@ func (c *combiner) do(ctx context.Context, run func()) {
 	c.mu.Lock()
 	if len(c.queued) >= crowdedSteps {
 		c.mu.Unlock()
-		defer c.turns.Take(ctx)()
-		c.mu.Lock()
+		release := c.turns.Take(ctx)
+		// If the turn were kept once the crowd had gone, those behind it would still go one for each two wake-ups.
+		if c.mu.Lock(); len(c.queued) < crowdedSteps {
+			release()
+		} else {
+			defer release()
+		}
 	}
-	if !c.busy {
-		c.runAlone(run)
-		return
+	if step := c.runOrQueue(run); step != nil {
+		step.done.Wait()
 	}
-	done := make(chan struct{})
-	c.queued = append(c.queued, queuedStep{run, done})
-	c.mu.Unlock()
-	<-done
 }
 
 // post is do for a step that its caller need not wait for.
 func (c *combiner) post(run func()) {
 	c.mu.Lock()
+	c.runOrQueue(run)
+}
+
+// runOrQueue returns nil if the step has run. It needs c.mu, and unlocks it.
+func (c *combiner) runOrQueue(run func()) *queuedStep {
 	if !c.busy {
 		c.runAlone(run)
-		return
+		return nil
 	}
-	c.queued = append(c.queued, queuedStep{run: run})
+	step := &queuedStep{run: run}
+	step.done.Add(1)
+	c.queued = append(c.queued, step)
 	c.mu.Unlock()
+	return step
 }
 
 // runAlone needs c.mu, and unlocks it.
@@ -70,7 +78,7 @@ func (c *combiner) runAlone(run func()) {
 	}
 }
 
-func (c *combiner) drain(batch []queuedStep) {
+func (c *combiner) drain(batch []*queuedStep) {
 	for ; batch != nil; batch = c.takeBatch() {
 		c.lock.Lock()
 		for _, step := range batch {
@@ -78,15 +86,13 @@ func (c *combiner) drain(batch []queuedStep) {
 		}
 		c.lock.Unlock()
 		for _, step := range batch {
-			if step.done != nil {
-				close(step.done)
-			}
+			step.done.Done()
 		}
 	}
 }
 
 // takeBatch empties the queue. If it returns nil, the caller's duty is over.
-func (c *combiner) takeBatch() (batch []queuedStep) {
+func (c *combiner) takeBatch() (batch []*queuedStep) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	batch, c.queued = c.queued, nil
