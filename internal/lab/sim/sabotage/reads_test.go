@@ -9,7 +9,7 @@ func TestTheStoresTestsMissEachSafeguardOfARead(t *testing.T) {
 		patch patch
 		test  string
 	}{
-		"the mark of an admission":      {patch{"store/admission.go", "l.entering.store(l.term.Committed() + 1)", ""}, stalled},
+		"the mark of an admission":      {patch{"store/admission.go", "l.entering.store(max(l.term.Committed()+1, l.window.latest))", ""}, stalled},
 		"the notice of a deadline":      {patch{"store/admission.go", "l.expect(a.deadline); ", ""}, stalled},
 		"the order of two loads":        {patch{"store/reads.go", "at := committed()\n\tfrom := entering()", "from := entering(); at := committed()"}, "TestNoEntryIsSettled"},
 		"the second look":               {patch{"store/reads.go", "if !found {", "if found = false; !found {"}, "TestALoadThatAWriteOvertook"},
