@@ -28,3 +28,22 @@ func TestTheStoresTestsMissEachSafeguardOfARead(t *testing.T) {
 		})
 	}
 }
+
+// The first two give a mount's reads what those races would, but always once the load has begun. They spare the changes, so that the cluster can go on.
+func TestSimulationNoticesStaleReads(t *testing.T) {
+	for name, sabotage := range map[string]struct {
+		complaint string
+		patch     patch
+	}{
+		"a key that misses the last entry": {"linearizable: ", patch{"store/reads.go", "value, found := l.window.use(k, hash, at)\n\ts.mu.Unlock()",
+			"seen := at; if kv.Glances(ctx) && at > 100 { seen-- }; value, found := l.window.use(k, hash, seen); s.mu.Unlock()"}},
+		"a scan that misses the window": {"linearizable: ", patch{"store/reads.go", "reply.Read.At = l.term.Applied()",
+			"if reply.Read.At = l.term.Applied(); kv.Glances(ctx) && reply.Read.At > 100 { reply.Read.At = l.term.Committed() }"}},
+		"a read that misses a prepared part": {"names no inode", patch{"store/preparations.go", "all := ps.all.through.load()", "all := host.Seq(0)"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectInSchedules(t, sabotage.complaint, buildWith(t, "lab/sim", sabotage.patch))
+		})
+	}
+}

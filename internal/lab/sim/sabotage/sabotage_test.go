@@ -86,10 +86,13 @@ func TestSimulationMissesEachSafeguard(t *testing.T) {
 			if safeguard.unmasked != "" {
 				sim = buildWith(t, "lab/sim", patch{safeguard.patch.file, safeguard.patch.old, safeguard.unmasked})
 			}
-			expectFailure(t, safeguard.complaint, sim, "-test.run=Seeded", "-sim.count=2000", "-sim.jobs=4",
-				"-sim.seek="+safeguard.complaint, "-sim.failures=1", "-sim.out="+t.TempDir())
+			expectInSchedules(t, safeguard.complaint, sim)
 		})
 	}
+}
+
+func expectInSchedules(t *testing.T, complaint, sim string) {
+	expectFailure(t, complaint, sim, "-test.run=Seeded", "-sim.count=2000", "-sim.jobs=4", "-sim.seek="+complaint, "-sim.failures=1", "-sim.out="+t.TempDir())
 }
 
 // buildWith builds the tests of a package beneath internal/.
