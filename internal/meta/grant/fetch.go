@@ -42,22 +42,23 @@ func (lent lending) add(k kv.Key, loan *loan, by WatchID) {
 	}
 }
 
-// read marks the keys and returns their values. If isComplete is not nil, it is asked in the same transaction.
+// read marks the keys and returns their values. If isComplete is not nil, it is asked in the same transaction as those.
+// The marks come first, since a read may have to wait, as that of a new directory does for the last step of its mkdir.
 func (l *ledger) read(lent lending, isComplete func(kv.Tx) bool) (*FetchReply, error) {
 	reply := &FetchReply{}
 	if len(lent) == 0 {
 		return reply, nil
 	}
-	err := l.db.Update(kv.TrustingClocks(l.ctx), l.partition, func(tx kv.Tx) error {
+	if err := l.mark(lent); err != nil {
+		return nil, err
+	}
+	err := l.db.View(kv.TrustingClocks(l.ctx), l.partition, func(tx kv.Tx) error {
 		reply.Granted, reply.Churning = make([]Granted, 0, len(lent)), nil
-		for k, unmarked := range lent {
+		for k := range lent {
 			if value := tx.Get(k); len(value) <= MaxValueBytes {
 				reply.Granted = append(reply.Granted, Granted{Key: string(k), Value: value})
 			} else {
 				reply.Churning = append(reply.Churning, string(k))
-			}
-			if unmarked != nil {
-				unmarked.made = widenMark(tx, k, unmarked.by)
 			}
 		}
 		reply.Complete = isComplete != nil && isComplete(tx)
@@ -66,14 +67,36 @@ func (l *ledger) read(lent lending, isComplete func(kv.Tx) bool) (*FetchReply, e
 	if err != nil {
 		return nil, err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, unmarked := range lent {
-		if unmarked != nil && !unmarked.loan.mark.covers(unmarked.by) {
-			unmarked.loan.mark = unmarked.made
+	return reply, nil
+}
+
+func (l *ledger) mark(lent lending) error {
+	var keys []kv.Key
+	for k, unmarked := range lent {
+		if unmarked != nil {
+			keys = append(keys, k)
 		}
 	}
-	return reply, nil
+	if keys == nil {
+		return nil
+	}
+	err := l.db.Update(kv.TrustingClocks(l.ctx), l.partition, func(tx kv.Tx) error {
+		for _, k := range keys {
+			lent[k].made = widenMark(tx, k, lent[k].by)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, k := range keys {
+		if m := lent[k]; !m.loan.mark.covers(m.by) {
+			m.loan.mark = m.made
+		}
+	}
+	return nil
 }
 
 // lend makes the watch a holder of those keys that are fit to be cached.
