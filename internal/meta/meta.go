@@ -107,7 +107,8 @@ func Run(ctx context.Context, cfg Config) error {
 		BlockServers: cfg.BlockServers, SpreadBlockServers: cfg.SpreadBlockServers, NearBlockServers: cfg.NearBlockServers,
 		Grace: cfg.Grace, Gate: lookout, Wrap: history.Keeping, MayLead: guard.MayLead, Busy: grantor.IsWaiting, Log: cfg.Log, Metrics: cfg.Metrics,
 		Peers: cfg.Peers, HighWater: cfg.HighWater, NoteHighWater: cfg.NoteHighWater, LastWrite: cfg.LastWrite, Salvaged: salvaged, MigrateRow: schema.Migrate, DomainOf: cfg.DomainOf,
-		ShowsChange: func(key []byte) bool { return schema.TableOf(kv.Key(key)) == schema.Receipts },
+		SparseTables: []byte{byte(schema.FileLocks), byte(schema.Readers), byte(schema.Runners), byte(schema.Standings)},
+		ShowsChange:  func(key []byte) bool { return schema.TableOf(kv.Key(key)) == schema.Receipts },
 	})
 	if err != nil {
 		return err

@@ -98,6 +98,7 @@ func (l *leader) write(own raftlog.Writes) (*host.Entry, error) {
 	for _, p := range l.resolved {
 		l.writes = l.writes.Append(string(p.Key), p.Value)
 	}
+	l.noteSparse(l.resolved)
 	l.entering.store(max(l.term.Committed()+1, l.window.latest))
 	entry, err := l.term.Write(l.writes)
 	for i := 0; i < len(l.resolved) && err == nil; i++ {

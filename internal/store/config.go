@@ -73,6 +73,9 @@ type Config struct {
 	// MigrateRow, if not nil, returns the value that a row of an older format has in paddock.Format. It must be a pure function.
 	MigrateRow func(from int, k kv.Key, value []byte) []byte
 
+	// SparseTables are the third bytes of keys that are often read and seldom exist. A leader then knows most of those that do not.
+	SparseTables []byte
+
 	// MayLead, if not nil, is asked at the start of each term, before anything is served. It may load the partition's keys.
 	MayLead func(_ paddock.Partition, load func(kv.Key) ([]byte, error)) error
 	// Wrap, if not nil, stands between each attempt at an Update and its transaction.

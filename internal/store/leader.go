@@ -26,6 +26,7 @@ type leader struct {
 	// stays has the *pass, by passID, of each part that is in the gate between two attempts.
 	stays   sync.Map
 	mirrors mirrors
+	sparse  sparseStems
 
 	// Reads consult these without the mutex, and they change only with it.
 	preparations preparations

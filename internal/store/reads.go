@@ -132,6 +132,11 @@ func (l *leader) get(ctx context.Context, k kv.Key, place ticket) (value []byte,
 	if err := l.awaitReadable(ctx, read{From: k}, place); err != nil {
 		return nil, 0, err
 	}
+	if l.isSparse(k) {
+		if at, absent := l.sparse.isKnownAbsent(k, l.term.Committed); absent {
+			return nil, at, nil
+		}
+	}
 	hash := hashOf(k)
 	s := l.window.shardOf(hash)
 	at = l.lockShard(s)

@@ -187,6 +187,7 @@ func (s *Store) lead(term *host.Term) {
 		}
 	}
 	defer s.leaders[term.Partition].CompareAndSwap(l, nil)
+	l.spawn(l.filterSparse)
 	ctx := context.WithValue(l.ctx, leaderKey{}, l)
 	for _, fn := range s.whileLeading {
 		l.spawn(func() { fn(ctx, term.Partition) })

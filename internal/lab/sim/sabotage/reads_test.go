@@ -20,6 +20,11 @@ func TestTheStoresTestsMissEachSafeguardOfARead(t *testing.T) {
 		"the earlier versions":          {patch{"store/versions.go", "uint32(before), ", "uint32(before) & 0, "}, "TestAReadFindsTheLastCommitted"},
 		"the compare of a glance":       {patch{"store/reads.go", "max(last, prepared, ", "max(prepared, "}, "TestAGlanceIsOfItsLastRead"},
 		"the count of prepared changes": {patch{"store/preparations.go", "p.through.store(unfinished)", ""}, prepared},
+		"the stems of writes":           {patch{"store/admission.go", "l.noteSparse(l.resolved)", ""}, "TestASparseTable"},
+		"the stems of the state":        {patch{"store/sparse.go", " && l.scanSparse(f)", ""}, "TestASparseTable"},
+		"the stems of earlier writes":   {patch{"store/sparse.go", "l.term.Await(l.ctx, unnoted)", "_ = unnoted"}, "TestANewFilter"},
+		"the stems of later writes":     {patch{"store/sparse.go", "l.sparse.next = f", ""}, "TestANewFilter"},
+		"the filter of a read":          {patch{"store/sparse.go", " && s.current.Load() == f", ""}, "TestAFilterThatIsReplaced"},
 		"the entry of a finished part":  {patch{"store/participant.go", "-1, entry.Seq)", "-1, 0)"}, prepared},
 	} {
 		t.Run(name, func(t *testing.T) {
