@@ -14,8 +14,12 @@ import (
 	"github.com/paddockfs/paddock/internal/mount/vfs"
 )
 
-// mapsPatience is how long a look at a process's maps may take. One that is in mmap(2) holds their lock while it waits for a write-back.
-const mapsPatience = 100 * time.Millisecond
+const (
+	// mapsPatience is how long a look at a process's maps may take. One that is in mmap(2) holds their lock while it waits for a write-back.
+	mapsPatience = 100 * time.Millisecond
+	// mostMapsPauses is how many times that is allowed while no such wait is seen. Another process may be holding the lock.
+	mostMapsPauses = 50
+)
 
 // An evicter completes vfs.Kernel with what concerns direct reads into shared maps.
 type evicter struct {
@@ -38,24 +42,32 @@ type directReader struct {
 	late    sync.Map     // has the inodes for which a look for AIO is overdue
 }
 
-// holdsUnlessStuck returns what the look does, or true if the process keeps its maps locked.
-func (d *directReader) holdsUnlessStuck(look func() bool) bool {
-	if d.overdue.Load() > 0 {
-		return true
+// lookAtMaps returns what the look does, or Unknown if the process keeps its maps locked. A look that is only short of a processor is waited for.
+func (d *directReader) lookAtMaps(look func() bool) proc.Answer {
+	if d.overdue.Load() > 0 && d.Process.MayHoldMaps() {
+		return proc.Unknown
 	}
 	seen := make(chan bool, 1)
 	go func() { seen <- look() }()
-	select {
-	case holds := <-seen:
-		return holds
-	case <-time.After(mapsPatience):
-		d.overdue.Add(1)
-		go func() {
-			<-seen
-			d.overdue.Add(-1)
-		}()
-		return true
+	for range mostMapsPauses {
+		select {
+		case holds := <-seen:
+			if holds {
+				return proc.Yes
+			}
+			return proc.No
+		case <-time.After(mapsPatience):
+		}
+		if len(seen) == 0 && d.Process.MayHoldMaps() {
+			break
+		}
 	}
+	d.overdue.Add(1)
+	go func() {
+		<-seen
+		d.overdue.Add(-1)
+	}()
+	return proc.Unknown
 }
 
 func (fs *filesystem) readerOf(process proc.Thread) proc.Reader {
@@ -133,13 +145,22 @@ func (k *evicter) anyNewOf(processes []proc.Thread, seen map[proc.Thread]bool, i
 
 func (k *evicter) MayBeReadInto(inode paddock.Inode, landed func() bool) bool {
 	return k.anyStorer(inode, func(reader *directReader, sources proc.Sources) bool {
-		mapped := func(test func(proc.Maps) bool) bool {
-			return reader.holdsUnlessStuck(func() bool {
+		mapped := func(test func(proc.Maps) bool) proc.Answer {
+			return reader.lookAtMaps(func() bool {
 				maps, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)})
 				return has == proc.Unknown || has == proc.Yes && test(maps)
 			})
 		}
-		return reader.able.Load() && (sources.MayBeRead() && mapped(sources.MayBeReadInto) || landed() && mapped(func(proc.Maps) bool { return true }))
+		if !reader.able.Load() {
+			return false
+		}
+		if sources.MayBeRead() {
+			// A thread that was running may since have gone into mmap(2). If it had been in a read, that has landed.
+			if into := mapped(sources.MayBeReadInto); into == proc.Yes || into == proc.Unknown && (sources.UsesAIO || reader.Look().MayBeRead()) {
+				return true
+			}
+		}
+		return landed() && mapped(func(proc.Maps) bool { return true }) != proc.No
 	})
 }
 
@@ -152,10 +173,10 @@ func (k *evicter) ReadsAlone(inode paddock.Inode) bool {
 	users := 0
 	return !k.anyStorer(inode, func(reader *directReader, sources proc.Sources) bool {
 		file := proc.File{Device: k.number, Inode: uint64(inode)}
-		if proc.Find(uint32(reader.Process)).HasOpen(file) != proc.No || reader.holdsUnlessStuck(func() bool {
+		if proc.Find(uint32(reader.Process)).HasOpen(file) != proc.No || reader.lookAtMaps(func() bool {
 			_, has := proc.MapsOf(reader.Process, file)
 			return has != proc.No
-		}) {
+		}) != proc.No {
 			users++
 			return users > 1 || !sources.WaitsForItsReads()
 		}

@@ -221,6 +221,13 @@ func (s Sources) MayBeReadInto(ms Maps) bool {
 	})
 }
 
+// MayHoldMaps reports whether one of the process's threads waits as it would for a write-back, with the lock of its maps.
+func (t Thread) MayHoldMaps() bool {
+	return slices.ContainsFunc(threadsOf(strconv.Itoa(int(t))), func(t Thread) bool {
+		return t.Uninterruptible() || t.AwaitsPage() || strings.HasPrefix(glance(t.path("wchan")), "request_wait_answer")
+	})
+}
+
 // HasAIO says whether the thread's process has set up Linux AIO. It waits for the lock of its maps.
 func (t Thread) HasAIO() Answer {
 	table, err := t.awaitMaps()

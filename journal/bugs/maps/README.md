@@ -1,5 +1,6 @@
 # Bugs: maps
 
+- [A starved look took a stranger for a reader of a map](bug-a-starved-look-took-a-stranger-for-a-reader.md)
 - [A bystander kept a killed task's stores](bug-a-bystander-kept-a-killed-tasks-stores.md)
 - [A chmod cleared another node's append](bug-a-chmod-cleared-another-nodes-append.md)
 - [A failed msync's store was published later](bug-a-failed-msyncs-store-was-published-later.md)
