@@ -271,17 +271,18 @@ func (d *draft) reportLoss(first, heard bool) {
 }
 
 // LeaveIncomplete marks the file so, though it drops nothing and fails nobody. It must come before Release.
-func (h *Handle) LeaveIncomplete() {
+// The spans are those that no piece has. If there are none, the file may lack bytes anywhere.
+func (h *Handle) LeaveIncomplete(missing ...schema.Span) {
 	d := h.draft
 	end := h.holdIntent()
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()
-	mark := &schema.Intent{Number: d.file.client.losses.number(), Version: d.file.attr.Version, State: schema.Unfinished, Lasting: true}
+	mark := &schema.Intent{Number: d.file.client.losses.number(), Version: d.file.attr.Version, State: schema.Unfinished, Lasting: true, Missing: missing}
 	send := func(ctx context.Context) error {
 		return d.sendIntent(ctx, api.SetIntentRequest{Loss: mark, Writing: true})
 	}
 	d.reportLost(send)
-	if len(d.pieces) > 0 { // their publication is no later write, so the mark must follow it
+	if len(d.pieces) > 0 && len(missing) == 0 { // their publication is no later write, so the mark must follow it
 		d.report(func(ctx context.Context) error {
 			if d.flush(ctx) != nil {
 				return nil // the draft reports its own loss

@@ -18,10 +18,11 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	r.ctx.savesWrites = true
-	if in.Pid != 0 {
+	f := fs.files.get(in.Fh)
+	givesUp := fs.closesKilledCopy(&r, f)
+	if in.Pid != 0 && !givesUp {
 		fs.between(r.inode, in.Pid)
 	}
-	f := fs.files.get(in.Fh)
 	f.record.Heard(in.Pid)
 	f.lockCalls.closed(in.LockOwner)
 	if f.reads && !f.stores {
@@ -32,7 +33,10 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	if f.stores && f.record.MayHaveStores() && !r.asker().IsExecuting() && r.asker().MayBeIn(unix.SYS_CLOSE) {
 		err = f.record.TakeStores(r.ctx, 0, math.MaxInt64)
 	}
-	f.record.Flush()
+	if f.record.Flush(); givesUp {
+		f.giveUpClose()
+		return r.endChange(f.DropLocks(r.ctx, in.LockOwner))
+	}
 	err = cmp.Or(err, f.FlushFor(r.ctx, func() client.Closer { return r.closer(f) }), f.DropLocks(r.ctx, in.LockOwner))
 	fs.vouch(&r)
 	return r.endChange(err)

@@ -69,7 +69,11 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 		taken := fs.watchPaged(r, f, call, &part, synced)
 		defer func() { taken(err) }()
 	}
-	if rest, goesOn := f.followCopy(r.thread(), call, &part); goesOn {
+	rest, goesOn := f.followCopy(r.thread(), call, &part)
+	if err == nil && part.Call != nil && part.Call.Stepwise {
+		fs.watchCopy(r, f, call, &part, rest.end)
+	}
+	if goesOn {
 		rest.fsyncFollows, synced = synced && !f.syncs && !f.direct, f.syncs
 		defer func() {
 			if err == nil {

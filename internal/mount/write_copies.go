@@ -48,11 +48,11 @@ func (f *openFile) takeCopy(thread proc.Thread) copyCall {
 	return c
 }
 
-// followCopy returns what is left of the part's copy, if it belongs to one.
+// followCopy returns what is left of the part's copy, or the zero copyCall if none was announced.
 func (f *openFile) followCopy(thread proc.Thread, call proc.Call, part *client.Part) (rest copyCall, goesOn bool) {
 	c := f.takeCopy(thread)
 	if c.end == 0 || c.next != part.Offset || !call.IsCopy() {
-		return c, false
+		return copyCall{}, false
 	}
 	c.next += uint64(len(part.Data))
 	return c, c.next < c.end

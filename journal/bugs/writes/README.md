@@ -62,6 +62,7 @@
 - [Two guesses for untraced callers showed](bug-guesses-for-untraced-callers-showed.md)
 - [Holes that were exact to the byte made ordinary tools zero or miscopy data](bug-holes-finer-than-a-block-misled-tools.md)
 - [A killed bystander's close gave up the writes of other processes](bug-a-killed-bystander-gave-up-others-writes.md)
+- [A killed copy was published in part](bug-a-killed-copy-was-published-in-part.md)
 - [A million open files stopped all freeing](bug-many-open-files-stopped-all-freeing.md)
 - [Disks that all went back by a few seconds were believed](bug-notes-were-five-seconds-behind.md)
 - [A change that replaced nothing excused a loss](bug-a-change-that-replaced-nothing-excused-a-loss.md)
@@ -95,5 +96,4 @@
 
 ## Open
 
-- [A killed copy is published in part](open-a-killed-copy-is-published-in-part.md)
 - [Three edges of writes through a ring](open-three-edges-of-writes-through-a-ring.md)

@@ -8,7 +8,7 @@
 
 **Fix.** An open for writing, and a change of attributes, wait for the draft's end. The loss is reported as soon as the call is found torn, and the draft's own report later replaces that one.
 
-**Test.** `TestARerunDoesNotFailWithATornCall` and `TestATornFileReplacesNothingWhileItsEarlierCallsAreUnpublished`. The tester's `rerun-after-a-killed-copy-succeeds` no longer gets that far, since [a killed copy is not dropped](open-a-killed-copy-is-published-in-part.md).
+**Test.** `TestARerunDoesNotFailWithATornCall` and `TestATornFileReplacesNothingWhileItsEarlierCallsAreUnpublished`. The tester's case is `rerun-after-a-killed-copy-succeeds`, for [a killed copy](bug-a-killed-copy-was-published-in-part.md).
 
 **Cost.** One more commit for each torn call that follows finished ones.
 
