@@ -134,9 +134,21 @@ func (r *helperRequest) carryOut(ctx context.Context) error {
 		return command.Run()
 	case r.remount:
 		return mount.Remount(r.mountpoint, r.kernelOptions)
+	case mountpoint.IsMounted(r.mountpoint) && parentMountsAll():
+		return nil
 	}
 	return r.start(ctx)
 }
+
+// parentMountsAll reports whether "mount -a" has run the helper. That skips what is mounted already,
+// but does not know a mount for its line of fstab if the table shows a bind mount (see fusedev.Top).
+func parentMountsAll() bool {
+	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", os.Getppid())) // in doubt, the mount is tried
+	return slices.ContainsFunc(strings.Split(string(line), "\x00"), allFlag.MatchString)
+}
+
+// allFlag is mount(8)'s -a, alone or after other flags that take no value.
+var allFlag = regexp.MustCompile(`^(--all$|-[cfFilnrsvw]*a)`)
 
 func (r *helperRequest) start(ctx context.Context) error {
 	program, err := os.Executable()

@@ -25,8 +25,8 @@ type cost struct{ requests, looks, calls, commits int }
 
 // These are ceilings. Lower one when a change makes the work cheaper. A fix for a rare case must not raise any.
 var (
-	costOfAFile = cost{requests: 24, looks: 24, calls: 3, commits: 4}
-	costOfATask = cost{requests: 30, looks: 15, calls: 0, commits: 0}
+	costOfAFile = cost{requests: 21, looks: 24, calls: 3, commits: 4}
+	costOfATask = cost{requests: 20, looks: 15, calls: 0, commits: 0}
 )
 
 const (

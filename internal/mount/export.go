@@ -34,7 +34,7 @@ func (fs *filesystem) lookUpByHandle(cancel <-chan struct{}, in *fuse.InHeader, 
 	switch {
 	case err != nil:
 	case inode == paddock.Root && node == 0:
-		out.NodeId = fuse.FUSE_ROOT_ID
+		out.NodeId = dentry.TopNode
 		fillAttr(&out.Attr, &answer.Attr)
 	case inode == paddock.Root, answer.Links == 0, answer.IsDir() != dentry.IsDir(in.NodeId):
 		err = syscall.ESTALE

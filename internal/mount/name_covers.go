@@ -173,7 +173,7 @@ func (fs *filesystem) lookUpCarried(r *request, c *move, at dentry.Place, out *f
 	switch at {
 	case c.to:
 		return syscall.ENOENT
-	case dentry.Place{Parent: fuse.FUSE_ROOT_ID, Name: dentry.LobbyName}:
+	case dentry.Place{Parent: dentry.TopNode, Name: dentry.LobbyName}:
 		out.NodeId, out.Attr = dentry.LobbyNode, lobbyAttr()
 		return nil
 	case c.from:

@@ -117,7 +117,7 @@ func (fs *filesystem) walkTo(dir paddock.Inode) error {
 		}
 		w[linkOf(&attr)], path, dir = dir, filepath.Join(attr.Name, path), attr.Parent
 	}
-	return fs.attempt(asideLooks, fs.helping(&helper{way: w}, func() error { return touch(fs.wayTo(path)) }))
+	return fs.attempt(asideLooks, fs.helping(&helper{way: w}, func() error { return touch(fs.wayTo(dentry.TopPath + "/" + path)) }))
 }
 
 // findGuided is find for a guide, whose own user the servers might refuse a look-up.

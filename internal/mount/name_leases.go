@@ -203,7 +203,7 @@ func (fs *filesystem) lookAtCallers(chosen func(*dentry.Reply) bool) {
 func (fs *filesystem) expire(caller proc.Thread, l *dentry.Lease, ended func()) error {
 	var refuses, holds, heard atomic.Bool
 	parent := l.At.Parent
-	v := &visit{ofRoot: parent == fuse.FUSE_ROOT_ID}
+	v := &visit{ofRoot: dentry.IsRoot(parent)}
 	// A notice just before a reply has the kernel ignore the attributes in it.
 	v.attr = func() (api.Attr, error) {
 		if refuses.Swap(false) {

@@ -102,7 +102,7 @@ func touch(path string) error {
 // It may miss one that has only just become a bearer, unless its entry has been recalled.
 func (fs *filesystem) parkMoved(r *request, node uint64, dir *client.Answer) {
 	names := fs.dirLoans.TakeRecalled(r.inode, node)
-	if dir.Partial && (node == fuse.FUSE_ROOT_ID || fs.nodes.Get(node).Branched) || !dir.Partial && fs.nodes.MayHaveLostChild(node, dir.Ctime) {
+	if dir.Partial && (dentry.IsRoot(node) || fs.nodes.Get(node).Branched) || !dir.Partial && fs.nodes.MayHaveLostChild(node, dir.Ctime) {
 		names = append(names, fs.bearersIn(node)...)
 	}
 	slices.Sort(names)

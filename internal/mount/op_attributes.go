@@ -32,7 +32,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 	if v := fs.visitors.of(&in.InHeader); v != nil && v.top != nil && !v.ofRoot && uint64(fs.nodes.Inode(in.NodeId)) == v.top.Ino {
 		out.Attr = *v.top
 		return fuse.OK
-	} else if v != nil && (in.NodeId != fuse.FUSE_ROOT_ID || v.ofRoot) {
+	} else if v != nil && (!dentry.IsRoot(in.NodeId) || v.ofRoot) {
 		return fs.statVisited(v, &out.Attr)
 	}
 	r := fs.begin(cancel, &in.InHeader)

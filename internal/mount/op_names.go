@@ -40,7 +40,7 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		r := fs.begin(cancel, in)
 		return r.end(fs.lookUpCarried(&r, c, at, out))
 	}
-	if at.Parent == dentry.LobbyNode || at == (dentry.Place{Parent: fuse.FUSE_ROOT_ID, Name: dentry.LobbyName}) {
+	if at.IsHidden() {
 		return refuseLobby()
 	}
 	if fs.isEchoed(in) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 )
 
 // maxOffers is more than the replies that can be on their way for one node.
@@ -152,7 +153,7 @@ func (fs *filesystem) offerMode(r *request, node uint64) error {
 	var before *unix.Statx_t
 	var mu sync.Mutex // for before and offered
 	var offered ownedMode
-	v := &visit{ofRoot: node == uint64(paddock.Root), attr: func() (api.Attr, error) {
+	v := &visit{ofRoot: dentry.IsRoot(node), attr: func() (api.Attr, error) {
 		attr, err := fs.client.GetAttr(r.ctx, r.inode)
 		attr, err = fs.holds.outlast(r.inode, attr, err)
 		if attr, err = fs.nodes.Outlast(node, attr, err); err != nil {
@@ -193,6 +194,6 @@ func (fs *filesystem) offerMode(r *request, node uint64) error {
 // showRootOwner has the kernel ask who owns the root. It would not before it judges a chmod of that, since the path needs no look-up.
 func (fs *filesystem) showRootOwner() {
 	_ = fs.device.AsOutsider(func() error { // any later stat does the same
-		return unix.Statx(unix.AT_FDCWD, fs.wayTo(""), unix.AT_STATX_FORCE_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+		return unix.Statx(unix.AT_FDCWD, fs.wayTo(dentry.TopPath), unix.AT_STATX_FORCE_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS, new(unix.Statx_t))
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -135,17 +136,17 @@ func (fs *filesystem) openInPlace(caller proc.Thread, node uint64) (fd int, err 
 	return fd, err
 }
 
-// wayTo returns a path that leads to one within the filesystem. Once the mount point has gone, a bind mount may still do so.
+// wayTo returns a path that leads to one that dentry.Nodes.Path has given. Once the mount point has gone, a bind mount may still do so.
 func (fs *filesystem) wayTo(path string) string {
 	if !fs.isInPlace() {
 		if way, found := fs.submounts.mounts.WayTo(fs.number, filepath.Join("/", path)); found {
 			return way
 		}
 	}
-	return filepath.Join(fs.mountpoint, path)
+	return filepath.Join(fs.mountpoint, strings.TrimPrefix(path, dentry.TopPath))
 }
 
-func (fs *filesystem) lobby() string { return fs.wayTo(dentry.LobbyName) }
+func (fs *filesystem) lobby() string { return fs.wayTo(dentry.TopPath + "/" + dentry.LobbyName) }
 
 func lobbyAttr() fuse.Attr {
 	return fuse.Attr{Ino: dentry.LobbyNode, Mode: unix.S_IFDIR | 0o111, Nlink: 1}

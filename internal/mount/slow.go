@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"strings"
 	"syscall"
 	"time"
 
@@ -100,7 +101,7 @@ func (fs *filesystem) describe(p fusedev.Unanswered, by *proc.Caller, took time.
 		at, call.PathIsCallers = links[0], len(links) == 1 && isKnown && file.Links <= 1 && !file.hadOtherNames
 	}
 	if dir, known := fs.nodes.Path(at.Parent); known {
-		call.Path = path.Join("/", dir, at.Name)
+		call.Path = path.Join("/", strings.TrimPrefix(dir, dentry.TopPath), at.Name)
 	}
 	return call
 }

@@ -2,6 +2,7 @@
 //
 //	nodes.go     which node id each directory has, and at which name
 //	names.go     what is at each name
+//	top.go       the node at the mount point
 //	lobby.go     the hidden directory in which nodes wait between two names
 //	trails.go    each thread's last look-ups, which show a rename
 //	leases.go    the names that the kernel may use without a request

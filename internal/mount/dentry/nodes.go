@@ -139,10 +139,10 @@ func NewNodes() *Nodes {
 		latest: map[paddock.Inode]*Alias{}, open: map[paddock.Inode]*Alias{}, behind: map[paddock.Inode]*Alias{}, Left: left, offered: offered}
 }
 
-func isAlias(node uint64) bool { return node&aliasBit != 0 }
+func isAlias(node uint64) bool { return node&aliasBit != 0 && node != TopNode }
 func IsTwin(node uint64) bool  { return node&twinBit != 0 }
 
-func IsDir(node uint64) bool { return node == uint64(paddock.Root) || isAlias(node) && !IsTwin(node) }
+func IsDir(node uint64) bool { return IsRoot(node) || isAlias(node) && !IsTwin(node) }
 
 // InodeIn returns the inode that a node id names by itself, or 0.
 func InodeIn(node uint64) paddock.Inode {
@@ -160,7 +160,7 @@ func (n *Nodes) Inode(node uint64) paddock.Inode {
 		return 0
 	}
 	if !isAlias(node) {
-		return paddock.Inode(node)
+		return paddock.Inode(node &^ aliasBit)
 	}
 	n.mu.RLock()
 	defer n.mu.RUnlock()
@@ -262,7 +262,7 @@ func (n *Nodes) LatestOf(dir paddock.Inode) Alias {
 // NodeOf returns the node that a directory was last found as, or 0.
 func (n *Nodes) NodeOf(dir paddock.Inode) uint64 {
 	if dir == paddock.Root {
-		return uint64(dir)
+		return TopNode
 	}
 	return n.LatestOf(dir).ID
 }
@@ -356,22 +356,24 @@ func (n *Nodes) MayHaveLostChild(node uint64, ctime int64) (may bool) {
 	defer n.mu.Unlock()
 	if a := n.aliases[node]; a != nil {
 		may, a.SteppedCtime = a.Branched && a.SteppedCtime != ctime, ctime
-	} else if node == uint64(paddock.Root) {
+	} else if node == TopNode {
 		may, n.rootCtime = len(n.aliases) > 0 && n.rootCtime != ctime, ctime
 	}
 	return may
 }
 
-// Path returns where the kernel has a directory, from the root.
+// Path returns where the kernel has a directory, as the table of mounts gives that.
 func (n *Nodes) Path(node uint64) (path string, known bool) {
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	for range len(n.aliases) + 1 {
 		switch a := n.aliases[node]; {
-		case node == uint64(paddock.Root):
+		case node == rootNode:
 			return path, true
+		case node == TopNode:
+			return TopPath + path, true
 		case node == LobbyNode:
-			return "/" + LobbyName + path, true
+			return TopPath + "/" + LobbyName + path, true
 		case a == nil:
 			return "", false
 		default:

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 )
 
 var mountFlags = map[string]uintptr{
@@ -15,40 +18,78 @@ var mountFlags = map[string]uintptr{
 	"nosymfollow": unix.MS_NOSYMFOLLOW, "suid": 0, "dev": 0,
 }
 
-// attach mounts a new FUSE connection, and returns its descriptor. It asks for syncs unless NoSyncs is set already.
-func (d *Device) attach(mountpoint string, options *fuse.MountOptions) (fd int, err error) {
+var mountAttributes = map[string]int{
+	"ro": unix.MOUNT_ATTR_RDONLY, "nosuid": unix.MOUNT_ATTR_NOSUID, "nodev": unix.MOUNT_ATTR_NODEV, "noexec": unix.MOUNT_ATTR_NOEXEC,
+	"noatime": unix.MOUNT_ATTR_NOATIME, "nosymfollow": unix.MOUNT_ATTR_NOSYMFOLLOW,
+}
+
+// makeRoot makes a new FUSE connection, and returns its descriptor. It asks for syncs unless NoSyncs is set already.
+func (d *Device) makeRoot(options *fuse.MountOptions) (fd int, err error) {
 	words := append([]string{fmt.Sprintf("max_read=%d", cmp.Or(options.MaxWrite, maxReadBytes))}, options.Options...)
 	if options.AllowOther {
 		words = append(words, "allow_other")
 	}
 	if d.NoSyncs == nil {
-		if fd, d.NoSyncs = d.attachWithSyncs(mountpoint, options.FsName, options.Name, words); d.NoSyncs == nil {
+		if fd, d.NoSyncs = d.connectWithSyncs(options.FsName, options.Name, words); d.NoSyncs == nil {
 			return fd, nil
 		}
 		if !slices.Contains(words, "ro") {
 			return 0, fmt.Errorf("a writable mount must hear of syncfs, and needs %w", d.NoSyncs)
 		}
 	}
-	return attachAsRoot(mountpoint, options.FsName, options.Name, words)
+	return d.connect("fuse", options.FsName, options.Name, words, unix.FsconfigCreate)
 }
 
-func attachAsRoot(mountpoint, source, name string, words []string) (int, error) {
+// connect leaves the root of the new filesystem in d.root.
+func (d *Device) connect(kind, source, name string, words []string, create func(context int) error) (int, error) {
 	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, fmt.Errorf("/dev/fuse: %w", err)
 	}
-	var flags uintptr
-	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=0,group_id=%d", fd, unix.S_IFDIR, os.Getegid())
-	for _, word := range words {
-		flag, isFlag := mountFlags[word]
-		flags |= flag
-		if !isFlag {
-			data += "," + word
-		}
-	}
-	if err := unix.Mount(source, mountpoint, "fuse."+name, flags, data); err != nil {
+	settings := fmt.Sprintf("subtype=%s,fd=%d,rootmode=%o,user_id=0,group_id=%d", name, fd, unix.S_IFDIR, os.Getegid())
+	if d.root, err = mountNowhere(kind, create, slices.Concat(strings.Split(settings, ","), words, []string{"source=" + source})...); err != nil {
 		unix.Close(fd)
 		return 0, err
 	}
 	return fd, nil
+}
+
+func (d *Device) attachRoot(point string) error {
+	defer unix.Close(d.root)
+	err := mountpoint.Attach(d.root, point)
+	if err != nil {
+		d.file.Close()
+	}
+	return err
+}
+
+// mountNowhere returns a descriptor of the root of a new filesystem.
+func mountNowhere(kind string, create func(context int) error, words ...string) (int, error) {
+	context, err := unix.Fsopen(kind, unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", kind, err)
+	}
+	defer unix.Close(context)
+	attributes := 0
+	for _, word := range words {
+		attributes |= mountAttributes[word]
+		if err := configure(context, word); err != nil {
+			return 0, fmt.Errorf("the option %s: %w", word, err)
+		}
+	}
+	if err := create(context); err != nil {
+		return 0, err
+	}
+	return unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, attributes)
+}
+
+// configure leaves out the words that are for the mount and not for its filesystem. "ro" is for both.
+func configure(context int, word string) error {
+	if _, forMount := mountFlags[word]; forMount && word != "ro" {
+		return nil
+	}
+	if key, value, ok := strings.Cut(word, "="); ok {
+		return unix.FsconfigSetString(context, key, value)
+	}
+	return unix.FsconfigSetFlag(context, word)
 }

@@ -93,7 +93,7 @@ func TestTheGuardAnswersWriteBacksAndALoadWaitsForTheirBytes(t *testing.T) {
 	size, dir := pages*os.Getpagesize(), t.TempDir()
 	s := &sluggard{racer: racer{RawFileSystem: fuse.NewDefaultRawFileSystem()}, woken: make(chan struct{}), bytes: make([]byte, size)}
 	s.size.Store(uint64(size))
-	d, err := Mount(dir, s, &fuse.MountOptions{FsName: "sluggard", Name: "sluggard", MaxWrite: 1 << 17, MaxBackground: 1000})
+	d, err := Mount(dir, theTop, s, &fuse.MountOptions{FsName: "sluggard", Name: "sluggard", MaxWrite: 1 << 17, MaxBackground: 1000})
 	must(err)
 	s.device = d
 	must(d.StartGuard(slog.Default()))

@@ -122,6 +122,7 @@ type Device struct {
 	lines   lines
 
 	tripwire *tripwire // may be nil
+	root     int       // a descriptor of the filesystem's root, until it is attached
 
 	withdrawals withdrawals
 	retrievals  retrievals
@@ -145,31 +146,39 @@ type request struct {
 func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&r.frame[0])) }
 
 // Mount mounts fs, and returns once the kernel and it have agreed on a protocol. Calls wait until Serve.
-func Mount(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
-	return mount(new(Device), mountpoint, fs, options)
+func Mount(point string, top Top, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
+	d := new(Device)
+	if err := d.start(fs, options); err != nil {
+		return nil, err
+	}
+	return d, d.attachTop(point, top)
 }
 
 // MountDisk is Mount for a filesystem that stands in for a server's disk. It may stall without holding up
 // the machine's sync(2), and keeps more memory at hand, since most of its requests are large.
-func MountDisk(mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
+func MountDisk(point string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
 	d := &Device{Overdue: math.MaxInt64, NoSyncs: errors.New("they were not asked for"), keptLarges: make(chan *large, maxIdleWorkers), reservesName: true}
-	return mount(d, mountpoint, fs, options)
+	if err := d.start(fs, options); err != nil {
+		return nil, err
+	}
+	return d, d.attachRoot(point)
 }
 
-func mount(d *Device, mountpoint string, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
+func (d *Device) start(fs fuse.RawFileSystem, options *fuse.MountOptions) error {
 	d.protocol, d.fs, d.logs = fuse.NewProtocolServer(unescaping{fs}, options), fs, options.Debug
 	d.workers.MaxIdle, d.workers.Start = maxIdleWorkers, d.startWorker
 	d.stopped = make(chan struct{})
-	fd, err := d.attach(mountpoint, options)
+	fd, err := d.makeRoot(options)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	d.larges.New = func() any { return new(large) }
 	if err := d.greet(fd); err != nil {
 		d.file.Close()
-		return nil, fmt.Errorf("greeting the kernel: %w", err)
+		unix.Close(d.root)
+		return fmt.Errorf("greeting the kernel: %w", err)
 	}
-	return d, nil
+	return nil
 }
 
 func (d *Device) greet(fd int) error {

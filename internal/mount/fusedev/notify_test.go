@@ -15,6 +15,8 @@ import (
 
 const theFile = 2
 
+var theTop = Top{Node: 3, Name: "top"}
+
 // A racer has one file, which grows while the answer to its first look-up is on its way.
 type racer struct {
 	fuse.RawFileSystem
@@ -47,7 +49,7 @@ func (r *racer) GetAttr(_ <-chan struct{}, _ *fuse.GetAttrIn, out *fuse.AttrOut)
 func mountRacer(t *testing.T) (_ *racer, dir string) {
 	r, dir := &racer{RawFileSystem: fuse.NewDefaultRawFileSystem()}, t.TempDir()
 	var err error
-	if r.device, err = Mount(dir, r, &fuse.MountOptions{FsName: "racer", Name: "racer", MaxWrite: 1 << 17}); err != nil {
+	if r.device, err = Mount(dir, theTop, r, &fuse.MountOptions{FsName: "racer", Name: "racer", MaxWrite: 1 << 17}); err != nil {
 		t.Fatal(err)
 	}
 	if err := r.device.StartGuard(slog.Default()); err != nil {

@@ -7,13 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"github.com/paddockfs/paddock/internal/mount/mountpoint"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -32,11 +30,6 @@ const (
 // maxLoopTries is large because all who start together are offered the same loop device, and only one gets it.
 const maxLoopTries = 1000
 
-var mountAttributes = map[string]int{
-	"ro": unix.MOUNT_ATTR_RDONLY, "nosuid": unix.MOUNT_ATTR_NOSUID, "nodev": unix.MOUNT_ATTR_NODEV, "noexec": unix.MOUNT_ATTR_NOEXEC,
-	"noatime": unix.MOUNT_ATTR_NOATIME, "nosymfollow": unix.MOUNT_ATTR_NOSYMFOLLOW,
-}
-
 // asFsyncDir turns a SYNCFS or DESTROY request into the one that stands for it, which can be interrupted like any other.
 func asFsyncDir(r request, handle uint64) request {
 	in := &fuse.FsyncIn{InHeader: *r.header(), Fh: handle}
@@ -52,8 +45,8 @@ func kernelPassesSyncsOn() bool {
 	return major > 6 || major == 6 && minor >= 18
 }
 
-// attachWithSyncs is attachAsRoot for type fuseblk.
-func (d *Device) attachWithSyncs(point, source, name string, words []string) (int, error) {
+// connectWithSyncs is connect for type fuseblk.
+func (d *Device) connectWithSyncs(source, name string, words []string) (int, error) {
 	// The end of such a filesystem waits for our answer, and no signal ends that wait. If we are killed as the last
 	// process of a mount namespace, the kernel ends its mounts before it closes our files, and would wait for ever.
 	// A descriptor of the namespace, never closed, puts that off until our files have been closed, /dev/fuse among them.
@@ -80,17 +73,17 @@ func (d *Device) attachWithSyncs(point, source, name string, words []string) (in
 			loop.Close()
 		}
 	}()
-	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return 0, fmt.Errorf("/dev/fuse: %w", err)
+	source = filepath.Clean(source)
+	fd, err := d.connect("fuseblk", source, name, words, func(context int) error {
+		if err := proc.OnDisposableThread(func() error { return createUnderAlias(context, loop, source) }); err != nil {
+			return fmt.Errorf("making a filesystem on %s: %w", loop.Name(), err)
+		}
+		return nil
+	})
+	if err == nil {
+		d.tripwire = wire
 	}
-	settings := fmt.Sprintf("subtype=%s,fd=%d,rootmode=%o,user_id=0,group_id=%d", name, fd, unix.S_IFDIR, os.Getegid())
-	if err := mountOn(loop, point, filepath.Clean(source), append(strings.Split(settings, ","), words...)); err != nil {
-		unix.Close(fd)
-		return 0, err
-	}
-	d.tripwire = wire
-	return fd, nil
+	return fd, err
 }
 
 // CheckLoopDevices fails if this process cannot set up a loop device.
@@ -147,41 +140,6 @@ func takeLoopDevice(control *os.File, back func(loop *os.File) error) (*os.File,
 	return loop, nil
 }
 
-func mountOn(device *os.File, point, source string, words []string) error {
-	context, err := unix.Fsopen("fuseblk", unix.FSOPEN_CLOEXEC)
-	if err != nil {
-		return fmt.Errorf("fuseblk: %w", err)
-	}
-	defer unix.Close(context)
-	attributes := 0
-	for _, word := range append(words, "source="+source) {
-		attributes |= mountAttributes[word]
-		if err := configure(context, word); err != nil {
-			return fmt.Errorf("the option %s: %w", word, err)
-		}
-	}
-	if err := proc.OnDisposableThread(func() error { return createUnderAlias(context, device, source) }); err != nil {
-		return fmt.Errorf("making a filesystem on %s: %w", device.Name(), err)
-	}
-	mount, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, attributes)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(mount)
-	return mountpoint.Attach(mount, point)
-}
-
-// configure leaves out the words that are for the mount and not for its filesystem. "ro" is for both.
-func configure(context int, word string) error {
-	if _, forMount := mountFlags[word]; forMount && word != "ro" {
-		return nil
-	}
-	if key, value, ok := strings.Cut(word, "="); ok {
-		return unix.FsconfigSetString(context, key, value)
-	}
-	return unix.FsconfigSetFlag(context, word)
-}
-
 // createUnderAlias makes the filesystem while the path source leads to the device. The mount table shows
 // that path, and "mount -a" must find it there as it is in fstab. The thread is left in a root directory of its own.
 func createUnderAlias(context int, device *os.File, source string) error {
@@ -198,27 +156,9 @@ func createUnderAlias(context int, device *os.File, source string) error {
 	return unix.FsconfigCreate(context)
 }
 
-// mountNowhere returns a descriptor of the root of a new filesystem.
-func mountNowhere(kind string, words ...string) (int, error) {
-	context, err := unix.Fsopen(kind, unix.FSOPEN_CLOEXEC)
-	if err != nil {
-		return 0, err
-	}
-	defer unix.Close(context)
-	for _, word := range words {
-		if err := configure(context, word); err != nil {
-			return 0, err
-		}
-	}
-	if err := unix.FsconfigCreate(context); err != nil {
-		return 0, err
-	}
-	return unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, 0)
-}
-
 // enterEmptyRoot moves the thread into a tmpfs that is mounted nowhere.
 func enterEmptyRoot() error {
-	root, err := mountNowhere("tmpfs")
+	root, err := mountNowhere("tmpfs", unix.FsconfigCreate)
 	if err != nil {
 		return err
 	}

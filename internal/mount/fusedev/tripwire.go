@@ -53,7 +53,7 @@ func (d *Device) layTripwire(loop *os.File) (*tripwire, error) {
 		return nil, err
 	}
 	t := &tripwire{of: d, connection: os.NewFile(uintptr(fd), "/dev/fuse"), loop: loop}
-	mount, err := mountNowhere("fuse", fmt.Sprint("fd=", fd), fmt.Sprintf("rootmode=%o", unix.S_IFREG), "user_id=0", "group_id=0", "allow_other")
+	mount, err := mountNowhere("fuse", unix.FsconfigCreate, fmt.Sprint("fd=", fd), fmt.Sprintf("rootmode=%o", unix.S_IFREG), "user_id=0", "group_id=0", "allow_other")
 	if err != nil {
 		t.connection.Close()
 		return nil, err

@@ -19,6 +19,7 @@ import (
 	"github.com/paddockfs/paddock/internal/client/snapshots"
 	"github.com/paddockfs/paddock/internal/fs/acl"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/mount/dentry"
 )
 
 // Name is the directory's. An entry of that name from before there were snapshots hides it, until that is renamed.
@@ -97,7 +98,7 @@ func (fs *filesystem) on(cancel <-chan struct{}, in *fuse.InHeader, atTop error,
 
 // isTop reports whether a name in a live directory leads to .snapshots.
 func (fs *filesystem) isTop(cancel <-chan struct{}, in *fuse.InHeader, dir uint64, name string) (bool, fuse.Status) {
-	if dir != fuse.FUSE_ROOT_ID || name != Name {
+	if !dentry.IsRoot(dir) || name != Name {
 		return false, fuse.OK
 	}
 	r := fs.live.Begin(cancel, in)
@@ -150,7 +151,7 @@ func (fs *filesystem) lookUpByHandle(r Request, id uint64, name string, out *fus
 		return nil
 	} else if id == topNode {
 		root, err := fs.live.Client.Stat(r.Ctx, paddock.Root)
-		out.NodeId = fuse.FUSE_ROOT_ID
+		out.NodeId = dentry.TopNode
 		fs.live.FillAttr(&out.Attr, &root.Attr)
 		return err
 	}
