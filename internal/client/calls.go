@@ -27,9 +27,12 @@ type Caller struct {
 	Groups func() []uint32
 	// UserNamespace finds what api.Caller has under that name. It may be nil.
 	UserNamespace func() *api.UserNamespace
-	// Overlay, if not nil, is asked after a refusal whether an overlay makes the call with its mounter's capabilities.
-	Overlay interface {
+	// SystemCall may be nil.
+	SystemCall interface {
+		// MountersNamespace is asked after a refusal whether an overlay makes the call with its mounter's capabilities.
 		MountersNamespace(uid uint32) *api.UserNamespace
+		// RemovesName is only a hint of what follows a look-up.
+		RemovesName() bool
 	}
 	// IsLimited says that even as root it has only what UserNamespace gives. It is for requests that the kernel has not checked.
 	IsLimited bool
@@ -61,8 +64,8 @@ func as(who Caller, sent *api.Caller, attempt func() error) error {
 		return err
 	}
 	sent.UserNamespace = who.userNamespace()
-	if sent.UserNamespace == nil && who.Overlay != nil && who.UID != 0 && !who.IsLimited {
-		sent.UserNamespace = who.Overlay.MountersNamespace(who.UID)
+	if sent.UserNamespace == nil && who.SystemCall != nil && who.UID != 0 && !who.IsLimited {
+		sent.UserNamespace = who.SystemCall.MountersNamespace(who.UID)
 	}
 	if sent.UserNamespace == nil {
 		return err
@@ -164,6 +167,7 @@ func changeWithin[Request, Reply any, R changeRequest[Request]](ctx context.Cont
 	}
 	var end func(*api.News)
 	if routine, ok := any(request).(api.Routine); ok {
+		c.awaitHolding(routine.Subject())
 		header.Busy, end = c.cache.BeginChange(routine.Subject(), header.Finished)
 	}
 	var reply *Reply

@@ -65,13 +65,36 @@ func (c *Client) fromHolding(who Caller, sent *api.Caller, inode paddock.Inode, 
 	return hit, err
 }
 
+// holdAhead is for a look-up that needs a server. If that is of a new directory, a question about it is bound
+// to follow, so its holding is asked for meanwhile. A directory that serves as a lock is spared that commit, and its recall.
+func (c *Client) holdAhead(who Caller, at schema.Link) {
+	dir, isNew := c.habits.takeMadeAt(at)
+	if !isNew || c.cache == nil || !c.habits.of(dir).made || who.SystemCall != nil && who.SystemCall.RemovesName() {
+		return
+	}
+	asked := c.cache.Hold(dir)
+	c.habits.update(dir, func(h *habit) { h.asked = asked })
+	c.want(at.Dir, schema.EntryKey(at.Dir, at.Name), &api.Attr{Inode: dir}, true) // as the answer would have it do
+}
+
+// awaitHolding comes before a change, which would recall a holding that is on its way.
+func (c *Client) awaitHolding(subject paddock.Inode) {
+	if c.habits.of(subject).asked != nil {
+		c.holdIfMade(subject)
+	}
+}
+
 // holdIfMade asks once for a directory that is new, and reports whether it has had an answer.
 func (c *Client) holdIfMade(dir paddock.Inode) bool {
-	if c.cache == nil || !c.habits.takeMade(dir) {
+	made, asked := c.habits.takeMade(dir)
+	if c.cache == nil || !made {
 		return false
 	}
+	if asked == nil {
+		asked = c.cache.Hold(dir)
+	}
 	select {
-	case <-c.cache.Hold(dir):
+	case <-asked:
 		return true
 	case <-time.After(enterPatience):
 		return false

@@ -86,6 +86,33 @@ func TestAFileInANewDirectoryCostsOnlyItsChanges(t *testing.T) {
 	})
 }
 
+func TestANewDirectoryIsAskedForWhenItsNameIsFirstLookedUp(t *testing.T) {
+	run(t, func(b bench) {
+		ctx := b.Context()
+		var dir api.Attr
+		for i, step := range []struct {
+			holds int
+			do    func() error
+		}{
+			{0, func() (err error) {
+				dir, err = b.client.Make(ctx, root, api.MakeRequest{Dir: paddock.Root, Name: "shot", Mode: syscall.S_IFDIR | 0o755})
+				return err
+			}},
+			{1, func() error { _, err := b.client.Walk(ctx, root, paddock.Root, "shot"); return err }},
+			{0, func() error { return b.Mounts[1].WriteFile("shot/f", noise(1)) }},
+			{0, func() error { _, err := b.client.Walk(ctx, root, dir.Inode, "f"); return err }},
+		} {
+			counts := b.count(func() {
+				b.Must(step.do())
+				time.Sleep(time.Second)
+			})
+			if counts[grant.Hold.Name] != step.holds {
+				t.Errorf("step %d made the calls %v, and should ask for %d holdings", i, counts, step.holds)
+			}
+		}
+	})
+}
+
 func TestAHeldDirectoryShowsAnotherMountsChange(t *testing.T) {
 	changes := map[string]func(other *sim.Mount) error{
 		"a create":     func(m *sim.Mount) error { return m.WriteFile("shot/g", noise(1)) },

@@ -86,7 +86,7 @@ func (c *Client) Make(ctx context.Context, who Caller, request api.MakeRequest) 
 		return api.Attr{}, err
 	}
 	if reply.Attr.IsDir() {
-		c.habits.made(reply.Attr.Inode)
+		c.habits.made(reply.Attr.Inode, schema.Link{Dir: request.Dir, Name: request.Name})
 	}
 	return c.seen(&reply.Attr, nil)
 }

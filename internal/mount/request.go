@@ -46,7 +46,7 @@ func (fs *filesystem) begin(interrupted <-chan struct{}, header *fuse.InHeader) 
 		ctx:    ctx,
 		header: header,
 		inode:  fs.nodes.Inode(header.NodeId),
-		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: ctx.record.Groups, UserNamespace: ctx.record.UserNamespace, Overlay: &ctx.record, Thread: header.Pid, Within: caller.Within},
+		caller: client.Caller{UID: header.Uid, GID: header.Gid, Groups: ctx.record.Groups, UserNamespace: ctx.record.UserNamespace, SystemCall: &ctx.record, Thread: header.Pid, Within: caller.Within},
 		fs:     fs,
 	}
 }

@@ -55,6 +55,13 @@ func (c *Caller) PurposeOf(name string) (_ Purpose, source string) {
 	return ToAnyEnd, ""
 }
 
+// RemovesName reports whether the caller is seen to be in rmdir(2), unlinkat(2) or a rename.
+func (c *Caller) RemovesName() bool {
+	const sysRmdir = 84
+	call := c.Call()
+	return call.Number == unix.SYS_UNLINKAT || call.IsRename() || runtime.GOARCH == "amd64" && call.Number == sysRmdir
+}
+
 // RenamesWithin is for a check of a name that the kernel has. If that is the source of a plain rename within its directory, it returns the target.
 func (c *Caller) RenamesWithin(name string) (target string, ok bool) {
 	call := c.Call()
