@@ -22,8 +22,8 @@ const searchAfter = time.Second
 // The servers are asked, since any node may have moved them since they were opened.
 func (c *Client) WrittenBeneath(ctx context.Context, dir paddock.Inode) ([]paddock.Inode, error) {
 	var files []paddock.Inode
-	for _, inode := range c.reports.Range {
-		files = append(files, inode.(paddock.Inode))
+	for _, r := range c.reports.Range {
+		files = append(files, r.(report).inode)
 	}
 	for _, f := range slices.DeleteFunc(c.files.all(), (*file).isPublished) {
 		files = append(files, f.inode)
