@@ -23,12 +23,9 @@ type preparation struct {
 	lastFinish host.Seq
 }
 
-// through returns an entry that has every change that was ever prepared to what r reads, or else unfinished.
-func (ps *preparations) through(r read) host.Seq {
-	if all := ps.all.through.load(); all == 0 || r.To != "" {
-		return all
-	}
-	return slot(ps.byHash[:], hashOf(r.From)).through.load()
+// areWithin is true only if every change that was ever prepared to what r reads is finished, and no later than that entry.
+func (ps *preparations) areWithin(r read, seq host.Seq) bool {
+	return ps.all.through.load() <= seq || r.To == "" && slot(ps.byHash[:], hashOf(r.From)).through.load() <= seq
 }
 
 // note counts a part in as it is locked, and out once the entry that finishes it has been committed.

@@ -56,11 +56,11 @@ func (l *leader) expectGlances(t *testing.T, k kv.Key, want string) {
 	}
 }
 
-// keyBeside returns a key that has neither k's shard nor the slot of its stem.
+// keyBeside returns a key that has neither k's shard nor the chain of its stem.
 func (l *leader) keyBeside(k kv.Key) kv.Key {
 	for i := 0; ; i++ {
 		other, w := key(0, i), &l.window
-		if w.shardOf(hashOf(other)) != w.shardOf(hashOf(k)) && slot(w.stemWritten, hashOf(stemOf(other))) != slot(w.stemWritten, hashOf(stemOf(k))) {
+		if w.shardOf(hashOf(other)) != w.shardOf(hashOf(k)) && w.chain(ofStem, other) != w.chain(ofStem, k) {
 			return other
 		}
 	}

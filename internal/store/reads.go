@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -66,7 +67,7 @@ func (l *leader) lockToRead(ctx context.Context, span read, place ticket) error 
 // awaitReadable is lockToRead for a read that does without the mutex. Most have nothing to wait for.
 // What is no longer locked or overdue has been committed, so this must come before the read chooses its entry.
 func (l *leader) awaitReadable(ctx context.Context, span read, place ticket) error {
-	if place == (ticket{}) && l.preparations.through(span) != unfinished && !l.mayBeOverdue() {
+	if place == (ticket{}) && l.preparations.areWithin(span, unfinished-1) && !l.mayBeOverdue() {
 		return l.term.CheckUndisputed()
 	}
 	err := l.lockToRead(ctx, span, place)
@@ -271,11 +272,12 @@ func (l *leader) validate(ctx context.Context, p *part) error {
 // validateGlance is validate for a transaction that may take effect at its last read, so that no later write troubles it either.
 // The exception is a prepared part, which took effect at its decision, and so before its place in this log.
 func (l *leader) validateGlance(ctx context.Context, p *part) error {
-	first, last, prepared := host.Seq(math.MaxUint64), host.Seq(0), host.Seq(0)
+	var last host.Seq
 	for _, r := range p.Reads {
-		first, last, prepared = min(first, r.At), max(last, r.At), max(prepared, l.preparations.through(r))
+		last = max(last, r.At)
 	}
-	if first >= max(last, prepared, l.window.floor.load()) { // all were as of one entry, so there is nothing to compare
+	needsCompare := func(r read) bool { return r.At < last || !l.preparations.areWithin(r, last) }
+	if !slices.ContainsFunc(p.Reads, needsCompare) && (last >= l.window.floor.load() || len(p.Reads) == 0) {
 		return l.confirm(ctx)
 	}
 	return l.validateAsOf(ctx, p, last)

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/paddockfs/paddock/internal/kv"
@@ -27,10 +28,10 @@ type window struct {
 	// latest is the entry of the last write.
 	latest          host.Seq
 	generationBytes int
-	// keyWritten and stemWritten have the term's last write to any key, or stem, with that hash.
+	// keyWritten has the term's last write to any key with that hash, and chainWritten to any key of that chain.
 	// They settle most compares, and are small enough to stay in a processor's cache, which the values do not.
-	keyWritten  []host.Seq
-	stemWritten []atomicSeq
+	keyWritten   []host.Seq
+	chainWritten []atomicSeq
 }
 
 type atomicSeq struct{ n atomic.Uint64 }
@@ -41,32 +42,53 @@ func (a *atomicSeq) store(seq host.Seq) { a.n.Store(uint64(seq)) }
 type generation struct {
 	// writes is in the order of their entries.
 	writes []write
-	// stems has the last write to any stem with that hash, counting from 1.
-	stems []int32
+	// chains has the last write of each, counting from 1.
+	chains []int32
 }
 
-// stemBytes is a partition, a table and a number. Nearly every scan keeps to one stem,
-// such as a file's extents, and need not be compared with the writes to any other.
-const stemBytes = 2 + 1 + 8
+// A stem is a partition, a table and a number. Nearly every scan keeps to one, such as a file's extents, and the rest to one table.
+// So each write is on two chains, that of its table and that of its stem's hash, and a scan is compared with only one of them.
+const (
+	tableBytes = 2 + 1
+	stemBytes  = tableBytes + 8
+	tables     = 256
+)
 
 // A write points into the pages of its generation's values.
 type write struct {
 	version
-	// previous is the generation's write before it in the same slot of stems, counting from 1.
-	previous int32
+	// previous has the generation's write before it on each of its chains, counting from 1.
+	previous [2]int32
 }
+
+const ofTable, ofStem = 0, 1
 
 const writeBytes = 32
 
 func (w *window) init(generationBytes int) {
 	slots := 1 << min(max(bits.Len(uint(generationBytes>>10)), 6), 15)
-	w.generationBytes, w.keyWritten, w.stemWritten = generationBytes, make([]host.Seq, slots), make([]atomicSeq, slots)
-	w.young.stems, w.old.stems = make([]int32, slots), make([]int32, slots)
+	w.generationBytes, w.keyWritten, w.chainWritten = generationBytes, make([]host.Seq, slots), make([]atomicSeq, tables+slots)
+	w.young.chains, w.old.chains = make([]int32, tables+slots), make([]int32, tables+slots)
 	// Each shard has a page that is partly empty.
 	w.shards = make([]shard, 1<<min(max(bits.Len(uint(generationBytes/(32*pageBytes))), 1), 8))
 }
 
 func slot[T any](table []T, hash uint64) *T { return &table[hash>>32&uint64(len(table)-1)] }
+
+func (w *window) chain(kind int, k kv.Key) int {
+	if kind == ofTable {
+		return int(k[min(tableBytes, len(k))-1])
+	}
+	return tables + int(hashOf(stemOf(k))>>32)&(len(w.keyWritten)-1)
+}
+
+// chainOf returns the shortest that has every write to what r reads, unless that goes beyond a table.
+func (w *window) chainOf(r read) (kind, chain int, ok bool) {
+	if _, narrow := r.stem(); narrow {
+		return ofStem, w.chain(ofStem, r.From), true
+	}
+	return ofTable, w.chain(ofTable, r.From), r.keepsTo(tableBytes)
+}
 
 func (w *window) write(k kv.Key, value []byte, seq host.Seq) {
 	hash := hashOf(k)
@@ -74,14 +96,16 @@ func (w *window) write(k kv.Key, value []byte, seq host.Seq) {
 	if !isNew {
 		return
 	}
-	g, stemHash := &w.young, hashOf(stemOf(k))
 	*slot(w.keyWritten, hash), w.latest = seq, seq
-	if written := slot(w.stemWritten, stemHash); written.load() != seq {
-		written.store(seq)
+	g, written := &w.young, write{version: v}
+	for kind := range written.previous {
+		chain := w.chain(kind, k)
+		if w.chainWritten[chain].load() != seq {
+			w.chainWritten[chain].store(seq)
+		}
+		written.previous[kind], g.chains[chain] = g.chains[chain], int32(len(g.writes)+1)
 	}
-	last := slot(g.stems, stemHash)
-	g.writes = append(g.writes, write{v, *last})
-	*last = int32(len(g.writes))
+	g.writes = append(g.writes, written)
 	w.youngBytes.Add(int64(grown + writeBytes))
 }
 
@@ -97,14 +121,14 @@ func (w *window) age(keep host.Seq) {
 	}
 	w.dropOld(w.floor.load())
 	clear(w.old.writes)
-	clear(w.old.stems)
-	w.old, w.young = w.young, generation{stems: w.old.stems, writes: w.old.writes[:0]}
+	clear(w.old.chains)
+	w.old, w.young = w.young, generation{chains: w.old.chains, writes: w.old.writes[:0]}
 }
 
 // isStill is true only if the window has been given no write to what r reads after r.At, however long ago that is.
 func (w *window) isStill(r read) bool {
-	stem, narrow := r.stem()
-	return narrow && slot(w.stemWritten, hashOf(stem)).load() <= r.At
+	_, chain, ok := w.chainOf(r)
+	return ok && w.chainWritten[chain].load() <= r.At
 }
 
 // overwriter returns the last entry, no later than through, that may have written
@@ -142,19 +166,19 @@ func (w *window) between(r read, through host.Seq) (writes []kv.Pair) {
 // since yields, latest first, the writes to what r reads that come after r.At and no later than through.
 func (w *window) since(r read, through host.Seq) iter.Seq[*write] {
 	return func(yield func(*write) bool) {
-		stem, narrow := r.stem()
+		kind, chain, isChained := w.chainOf(r)
 		for _, g := range []*generation{&w.young, &w.old} {
 			n := len(g.writes)
-			if narrow {
-				n = int(*slot(g.stems, hashOf(stem)))
+			if isChained {
+				n = int(g.chains[chain])
 			}
 			for n > 0 && g.writes[n-1].seq() > r.At {
 				written := &g.writes[n-1]
 				if written.seq() <= through && r.covers(written.key()) && !yield(written) {
 					return
 				}
-				if n--; narrow {
-					n = int(written.previous)
+				if n--; isChained {
+					n = int(written.previous[kind])
 				}
 			}
 		}
@@ -163,8 +187,12 @@ func (w *window) since(r read, through host.Seq) iter.Seq[*write] {
 
 // stem returns the stem of the first key that r reads, and whether all the others have it too.
 func (r read) stem() (_ kv.Key, shared bool) {
-	stem := stemOf(r.From)
-	return stem, r.To == "" || len(stem) == stemBytes && (stemOf(r.To) == stem || r.To <= kv.Prefix(stem).To)
+	return stemOf(r.From), r.To == "" || r.keepsTo(stemBytes)
+}
+
+// keepsTo reports whether all the keys of a range have the same first bytes.
+func (r read) keepsTo(bytes int) bool {
+	return len(r.From) >= bytes && (strings.HasPrefix(string(r.To), string(r.From[:bytes])) || r.To <= kv.Prefix(r.From[:bytes]).To)
 }
 
 func stemOf(k kv.Key) kv.Key { return k[:min(len(k), stemBytes)] }

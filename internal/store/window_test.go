@@ -11,6 +11,7 @@ import (
 
 func randomKey(random *rand.Rand) kv.Key {
 	k := []byte("\x00\x01tabcdef")
+	k[2] += byte(random.IntN(5) / 3)
 	for range random.IntN(5) { // so that keys end before, at and after the end of a stem
 		k = append(k, "\x00\x01\xff"[random.IntN(3)])
 	}
@@ -19,7 +20,7 @@ func randomKey(random *rand.Rand) kv.Key {
 
 func randomRead(random *rand.Rand) read {
 	from := randomKey(random)
-	return read{From: from, To: []kv.Key{"", randomKey(random), kv.Prefix(from).To, kv.Prefix(stemOf(from)).To}[random.IntN(4)]}
+	return read{From: from, To: []kv.Key{"", randomKey(random), kv.Prefix(from).To, kv.Prefix(stemOf(from)).To, kv.Prefix(from[:tableBytes]).To}[random.IntN(5)]}
 }
 
 func TestTheWindowFindsExactlyTheWritesThatARangeCovers(t *testing.T) {
@@ -46,6 +47,9 @@ func TestTheWindowFindsExactlyTheWritesThatARangeCovers(t *testing.T) {
 			if r.At < written.At && written.At <= through && r.covers(written.From) {
 				want = append(want, written.At)
 			}
+		}
+		if w.isStill(r) && len(want) > 0 {
+			t.Fatalf("%q to %q is still after %d, but has the writes %v", r.From, r.To, r.At, want)
 		}
 		if !slices.Equal(got, want) {
 			t.Fatalf("%q to %q, after %d and through %d: got %v, want %v", r.From, r.To, r.At, through, got, want)

@@ -18,7 +18,7 @@ func TestTheStoresTestsMissEachSafeguardOfARead(t *testing.T) {
 		"the floor of a glance":         {patch{"store/reads.go", "if asOf >= l.window.floor.load() {", "if true {"}, forgotten},
 		"the floor of a mirror":         {patch{"store/mirror.go", "m.span.At < now || ", ""}, "TestAMirrorThatFallsBehind"},
 		"the earlier versions":          {patch{"store/versions.go", "uint32(before), ", "uint32(before) & 0, "}, "TestAReadFindsTheLastCommitted"},
-		"the compare of a glance":       {patch{"store/reads.go", "max(last, prepared, ", "max(prepared, "}, "TestAGlanceIsOfItsLastRead"},
+		"the compare of a glance":       {patch{"store/reads.go", "r.At < last || ", ""}, "TestAGlanceIsOfItsLastRead"},
 		"the count of prepared changes": {patch{"store/preparations.go", "p.through.store(unfinished)", ""}, prepared},
 		"the stems of writes":           {patch{"store/admission.go", "l.noteSparse(l.resolved)", ""}, "TestASparseTable"},
 		"the stems of the state":        {patch{"store/sparse.go", " && l.scanSparse(f)", ""}, "TestASparseTable"},
@@ -44,7 +44,7 @@ func TestSimulationNoticesStaleReads(t *testing.T) {
 			"seen := at; if kv.Glances(ctx) && at > 100 { seen-- }; value, found := l.window.use(k, hash, seen); s.mu.Unlock()"}},
 		"a scan that misses the window": {"linearizable: ", patch{"store/reads.go", "reply.Read.At = l.term.Applied()",
 			"if reply.Read.At = l.term.Applied(); kv.Glances(ctx) && reply.Read.At > 100 { reply.Read.At = l.term.Committed() }"}},
-		"a read that misses a prepared part": {"names no inode", patch{"store/preparations.go", "all := ps.all.through.load()", "all := host.Seq(0)"}},
+		"a read that misses a prepared part": {"names no inode", patch{"store/preparations.go", "ps.all.through.load() <= seq", "true"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
