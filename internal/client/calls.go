@@ -44,6 +44,8 @@ type Caller struct {
 	Within func(pid uint32) bool
 	// OnlyAdds says that the call makes a new name or fails, and so overwrites nobody's work. It is for Takers.
 	OnlyAdds bool
+	// LooksAgain says that the same system call is about to repeat this look-up, which therefore does not show that the name is worth caching.
+	LooksAgain bool
 }
 
 func (who Caller) keepsSetuid() bool {

@@ -18,8 +18,8 @@ import (
 // create makes a file. It opens one that has the name already only if the kernel may have no try left.
 func (fs *filesystem) create(r *request, name string, mode uint32, flags int, first bool) (*client.Handle, error) {
 	fs.noteAdmitted(r, created)
-	maker := r.caller
-	maker.OnlyAdds = true
+	maker, walker := r.caller, r.caller
+	maker.OnlyAdds, walker.LooksAgain = true, first
 	for {
 		handle, err := fs.client.Create(r.ctx, maker, r.inode, name, mode, flags|syscall.O_EXCL)
 		if err == nil {
@@ -29,7 +29,7 @@ func (fs *filesystem) create(r *request, name string, mode uint32, flags int, fi
 			return handle, err
 		}
 		fs.noteAdmitted(r, foundTaken)
-		switch found, err := fs.walkAndKeep(r, name); {
+		switch found, err := fs.walkAndKeep(r, walker, name); {
 		case errors.Is(err, syscall.ENOENT) && time.Since(r.ctx.began) > fs.client.Patience():
 			return nil, paddock.ErrUnavailable
 		case errors.Is(err, syscall.ENOENT):

@@ -131,9 +131,9 @@ func (fs *filesystem) foundAt(r *request, at dentry.Place) paddock.Inode {
 }
 
 // walkAndKeep is the look-up of a second try. It holds a file open for a while, so that the rest of the call cannot find it freed.
-func (fs *filesystem) walkAndKeep(r *request, name string) (client.Answer, error) {
+func (fs *filesystem) walkAndKeep(r *request, walker client.Caller, name string) (client.Answer, error) {
 	for vanished := paddock.Inode(0); ; {
-		answer, err := fs.client.Walk(r.ctx, r.caller, r.inode, name)
+		answer, err := fs.client.Walk(r.ctx, walker, r.inode, name)
 		if err != nil || answer.Mode&syscall.S_IFMT != syscall.S_IFREG || answer.Inode == vanished {
 			return answer, err
 		}

@@ -117,7 +117,7 @@ func (fs *filesystem) find(r *request, name string) (answer client.Answer, err e
 		return fs.findGuided(r, guide.way, link)
 	}
 	if fs.retries.underWay(r.thread()) {
-		answer, err = fs.walkAndKeep(r, name)
+		answer, err = fs.walkAndKeep(r, r.caller, name)
 	} else {
 		answer, err = fs.client.Walk(r.ctx, r.caller, r.inode, name)
 	}
