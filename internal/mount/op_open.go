@@ -51,7 +51,7 @@ type openFile struct {
 	probing     atomic.Bool
 	unreachable atomic.Bool // to the last probe
 
-	descriptor atomic.Pointer[proc.Descriptor] // see write_registered.go
+	flushes, describedUntil atomic.Uint64 // see write_registered.go
 }
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

@@ -19,6 +19,7 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	r := fs.begin(cancel, &in.InHeader)
 	r.ctx.savesWrites = true
 	f := fs.files.get(in.Fh)
+	f.flushes.Add(1)
 	givesUp := fs.closesKilledCopy(&r, f)
 	if in.Pid != 0 && !givesUp {
 		fs.between(r.inode, in.Pid)

@@ -22,18 +22,16 @@ func (fs *filesystem) closeIfUnflushed(r *request, f *openFile) error {
 	return f.FlushFor(r.ctx, func() client.Closer { return client.Listens })
 }
 
-// hasDescriptor reports whether the open file is known to have one. /proc tells only a descriptor's inode, so no other open file may be writing that.
+// hasDescriptor reports whether the open file is known to have one. It keeps that until the next FLUSH, which the close of any sends.
 func (fs *filesystem) hasDescriptor(r *request, f *openFile) bool {
-	if !f.IsOnlyWriter() {
-		return false
-	}
-	if last := f.descriptor.Load(); last != nil && last.Writes() {
+	next := f.flushes.Load() + 1
+	if f.describedUntil.Load() == next {
 		return true
 	}
 	all := proc.Process{PID: uint32(r.asker().Process())}.Descriptors(proc.File{Device: fs.number, Inode: uint64(r.inode)})
-	i := slices.IndexFunc(all, proc.Descriptor.Writes)
-	if i >= 0 {
-		f.descriptor.Store(&all[i])
+	if !slices.ContainsFunc(all, func(d proc.Descriptor) bool { return d.Writes() && fs.handleBehind(d) == f.Handle }) {
+		return false
 	}
-	return i >= 0
+	f.describedUntil.Store(next)
+	return true
 }

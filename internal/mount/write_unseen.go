@@ -33,6 +33,7 @@ type unseenCall struct {
 	ended        bool                // one of them has no more
 	proved       bool                // and is known to be to this file
 	hinted       bool                // an entry of a ring names this place, and too few buffers to go on
+	buffers      int                 // the most that any such entry gives its vector, as of the first part
 	rings        *proc.HeldRings
 	program      *proc.Program
 	told         atomic.Bool // of an error, while its caller lived
@@ -73,11 +74,16 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 			return f.direct && c.wasShort && w.Vectored > 0 && !mayFillPart(len(part.Data), w.Vectored)
 		}
 		c.hinted = slices.ContainsFunc(c.requests, cannotGoOn)
+		for _, w := range c.requests {
+			c.buffers = max(c.buffers, w.Vectored)
+		}
 		c.match(part.Data)
 		c.requests = slices.DeleteFunc(c.requests, cannotGoOn) // whatever its vector has come to say
 	}
 	if !mayBegin || !begins && !c.seemsToFollow(last) {
 		c.requests, c.arrived, c.begins = slices.Clone(last.requests), last.arrived, last.begins
+		c.buffers = last.buffers
+		c.hinted = f.direct && c.wasShort && c.buffers > 0 && !mayFillPart(len(part.Data), c.buffers)
 		c.match(part.Data)
 	}
 	if !begins {
@@ -114,7 +120,9 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 	}
 	part.Call.Torn = func() bool {
 		defer c.rings.Close()
-		seemsCut := unsynced || !c.ended && (fs.device.LastWithdrawn() > unique || !c.wasShort)
+		// Once the program has taken a result, a withdrawal after a part that can have no sequel is its next write's.
+		withdrawn := fs.device.LastWithdrawn() > unique && !(c.isOver() && c.rings.HaveGivenResult())
+		seemsCut := unsynced || !c.ended && (withdrawn || !c.wasShort)
 		if !mayGoOn && !seemsCut || c.told.Load() || !replaceable && (!c.thread.IsDying() || c.rings == nil && c.thread.HasExited()) {
 			return false
 		}

@@ -56,9 +56,10 @@ func (c *Caller) WriteRequests(rings *HeldRings, file File, offset uint64, appen
 		}
 	case rings != nil:
 		const registeredFile = 1 // IOSQE_FIXED_FILE
-		order, entries := binary.NativeEndian, rings.entries()
-		if len(entries) == 0 { // a ring needs no descriptor
-			entries = slices.Concat(slices.Collect(maps.Values(t.mappedEntries()))...)
+		order := binary.NativeEndian
+		entries, all := rings.entries()
+		if !all || len(entries) == 0 { // a ring needs no descriptor
+			entries = slices.Concat(append(slices.Collect(maps.Values(t.mappedEntries())), entries)...)
 		}
 		for entry := range slices.Chunk(entries, ringEntryBytes) {
 			word, writes := ringWrites[entry[0]]
@@ -97,13 +98,16 @@ const ringEntryBytes = 64
 var ringWrites = map[byte]int{2: 8, 5: 0, 23: 0, 61: 8}
 
 // entries returns the submission entries of the rings. It maps them itself, since older kernels let no other process read a ring's map.
-func (h *HeldRings) entries() (entries []byte) {
+// Newer ones show no size while a ring is locked, as it is throughout a write with O_DIRECT. It then has only the first entry.
+func (h *HeldRings) entries() (entries []byte, all bool) {
+	all = true
 	for _, ring := range h.files {
-		mask, _ := strconv.ParseUint(field([]byte(ownInfo(ring)), "SqMask"), 0, 32) // or else the first entry
+		mask, err := strconv.ParseUint(field([]byte(ownInfo(ring)), "SqMask"), 0, 32)
+		all = all && err == nil
 		if mapped, err := unix.Mmap(int(ring.Fd()), ringEntriesAt, int(mask+1)*ringEntryBytes, unix.PROT_READ, unix.MAP_SHARED); err == nil {
 			entries = append(entries, mapped...)
 			_ = unix.Munmap(mapped) // it has just been mapped
 		}
 	}
-	return entries
+	return entries, all
 }

@@ -96,4 +96,4 @@
 
 ## Open
 
-- [Three edges of writes through a ring](open-three-edges-of-writes-through-a-ring.md)
+- [The close of a direct descriptor publishes no write whose entry has been used again](bug-three-edges-of-writes-through-a-ring.md)

@@ -11,7 +11,7 @@ To make other nodes' opens wait instead would need a new mark at the servers, an
 
 **Test.** `close-of-a-registered-file-publishes`, which fails on `b081fdbd`, and the tester's `close-of-a-direct-descriptor-publishes`.
 
-**Cost.** Each such write waits for a publication. So does a ring's write to a registered file, or one of under 256 bytes, while the file is open for writing twice on that mount, since `/proc` shows only a descriptor's inode.
+**Cost.** Each such write waits for a publication.
 
 **What is left.** The mount must know that the part is its call's last. It does not if the program has used the ring's entry again before the write begins (`close-of-a-direct-descriptor-publishes-an-unfound-write`), nor for a ring's `splice`.
 Any part of 256 bytes or more may be followed by another, so to publish it could show half of a `writev`. We kept the late publication there.
