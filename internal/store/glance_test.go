@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -110,5 +112,63 @@ func TestAGlanceThatSeesAnEffectSeesItsCauseInAnotherPartition(t *testing.T) {
 			}
 		}
 		repeat(t, 5*time.Second, write, glance, glance, glance, glance, glance, glance)
+	})
+}
+
+// Nobody sleeps here, so on several threads the reads fall among the steps of admissions, ageings and applies.
+func TestGlancesBesideRunningWritersAreOfOneMomentAndFresh(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 2, func(t *testing.T, c *cluster) {
+		const accounts, writers, readers, rounds = 64, 6, 4, 400
+		c.boot()
+		s := c.leader(0).store()
+		// Each account has the same number in two rows and a counter.
+		row := func(account int, table byte) kv.Key {
+			return ownKey(0, 0)[:2] + kv.Key(fmt.Sprintf("%c%08d.", table, account))
+		}
+		var confirmed [accounts]atomic.Int64
+		var writing, reading sync.WaitGroup
+		for range writers {
+			writing.Go(func() {
+				for range rounds {
+					account, home, n := rand.N(accounts), paddock.Partition(rand.N(8)/7), int64(0)
+					c.must(s.Update(t.Context(), home, func(tx kv.Tx) error {
+						n = kv.Counter(tx.Get(row(account, 'a'))) + 1
+						tx.Put(row(account, 'a'), kv.CounterValue(n))
+						tx.Put(key(home, fmt.Sprint("ballast", rand.N(100))), make([]byte, 1+rand.N(8<<10)))
+						tx.Put(row(account, 'b'), kv.CounterValue(n))
+						tx.Add(row(account, 'c'), 1)
+						return nil
+					}))
+					confirmed[account].Store(n)
+				}
+			})
+		}
+		var isOver atomic.Bool
+		for range readers {
+			reading.Go(func() {
+				for i := 0; i < 10*rounds && !isOver.Load() && !t.Failed(); i++ { // bounded, since they keep time from passing
+					runtime.Gosched()
+					account := rand.N(accounts)
+					least, got := confirmed[account].Load(), [3]int64{}
+					c.must(s.View(kv.Glancing(t.Context()), 0, func(tx kv.Tx) error {
+						for _, i := range rand.Perm(3) {
+							path := []string{"get", "scan"}[rand.N(2)]
+							got[i] = kv.Counter(readPaths(row(account, "abc"[i]))[path](tx))
+						}
+						return nil
+					}))
+					if got[0] != got[1] || got[1] != got[2] || got[0] < least {
+						t.Errorf("wrong read: %v, after %d was confirmed", got, least)
+					}
+				}
+			})
+		}
+		writing.Wait()
+		isOver.Store(true)
+		reading.Wait()
+		if s.leader(0).window.floor.load() == 0 {
+			t.Error("the window never aged")
+		}
 	})
 }

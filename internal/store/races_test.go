@@ -29,8 +29,8 @@ func alone(t *testing.T, test func(*testing.T, *cluster, *leader)) {
 // oneStem begins keys that share a stem.
 var oneStem = key(0, "one stem")
 
-// readers each return what a glance at k sees, by a different path.
-func readers(k kv.Key) map[string]func(kv.Tx) []byte {
+// readPaths each return what a glance at k sees, by a different path.
+func readPaths(k kv.Key) map[string]func(kv.Tx) []byte {
 	return map[string]func(kv.Tx) []byte{
 		"get": func(tx kv.Tx) []byte { return tx.Get(k) },
 		"scan": func(tx kv.Tx) []byte {
@@ -49,7 +49,7 @@ func (l *leader) glance(t *testing.T, read func(kv.Tx) []byte) (got string, err 
 
 func (l *leader) expectGlances(t *testing.T, k kv.Key, want string) {
 	t.Helper()
-	for name, read := range readers(k) {
+	for name, read := range readPaths(k) {
 		if got, err := l.glance(t, read); got != want || err != nil {
 			t.Errorf("wrong read: a %s gave %q and %v, want %q", name, got, err, want)
 		}
@@ -100,7 +100,7 @@ func TestNoReadMissesACommitThatIsStalledBetweenTheLogAndTheWindow(t *testing.T)
 	simulate(t, 1, 1, func(t *testing.T, c *cluster) {
 		c.boot()
 		l, k := c.leader(0).store().leader(0), oneStem+"k"
-		for name, read := range readers(k) {
+		for name, read := range readPaths(k) {
 			c.put(k, "old")
 			first, before, deadline := l.keyBeside(k), l.term.Committed(), time.Now().Add(time.Second)
 			stall := l.window.shardOf(hashOf(first))
@@ -275,7 +275,7 @@ func TestNoKeyIsReadOnceReplicasAreSeenToDiffer(t *testing.T) {
 		c.stop(c.except(c.leader(0))[0])
 		c.must(l.term.Disk.State.Set([]byte(k), []byte("wrong"), pebble.NoSync))
 		time.Sleep(2 * time.Minute)
-		for name, read := range readers(k) {
+		for name, read := range readPaths(k) {
 			if got, err := l.glance(t, read); err == nil {
 				t.Errorf("wrong read: a %s gave %q", name, got)
 			}
