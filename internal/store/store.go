@@ -4,7 +4,7 @@
 // A transaction is optimistic. Its function reads what the leaders have committed
 // and gathers changes (tx.go). The leader of its partition then checks the reads
 // against a window of recent writes, in memory, and puts only the changes in the
-// log (leader.go, window.go). One that spans partitions first prepares in the
+// log (admission.go, window.go). One that spans partitions first prepares in the
 // others, and is decided by a single entry at home (coordinator.go,
 // participant.go). One that keeps losing takes a ticket, and others then wait for
 // it (locks.go). Package host does the replicating, and docs/store.md tells the whole story.
