@@ -72,25 +72,10 @@ func (d *Disk) stateOptions(cache *pebble.Cache) *pebble.Options {
 	o.DisableWAL = true
 	o.EventListener.FlushEnd = d.unflushed.noteFlush
 	o.L0CompactionThreshold = 2
-	o.Experimental.SpanPolicyFunc = withinOneTable
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Without a journal, an ingestion is durable only if it goes straight into the tree.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	return o
-}
-
-// withinOneTable ends each of Pebble's files with its partition's table. New keys come at the ends of a few tables,
-// and a file that reached from one such end to the next would have its compaction write all that lies between again.
-func withinOneTable(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	const prefixBytes = 3
-	end = make([]byte, prefixBytes)
-	copy(end, start)
-	for i := prefixBytes - 1; i >= 0; i-- {
-		if end[i]++; end[i] != 0 {
-			return pebble.SpanPolicy{}, end[:i+1], nil
-		}
-	}
-	return pebble.SpanPolicy{}, nil, nil
 }
 
 // isEnvironment reports whether a failure to open or read says nothing about the files' contents.
