@@ -70,6 +70,7 @@ type Disk struct {
 
 	// unflushed is the state's. That has no journal, so its memtables start empty.
 	unflushed unflushed
+	kept      keptIterators
 }
 
 // A Database is one of a disk's two. It hides Pebble's ways of writing, since those report success after a fatal error, or once the breaker has tripped.
@@ -180,6 +181,7 @@ func (d *Disk) Close() error {
 	d.closing.Store(true)
 	d.Release()
 	<-d.unused
+	d.kept.close()
 	// The flush only spares the next start from replaying the logs.
 	d.State.Flush()
 	d.State.Close()

@@ -70,7 +70,7 @@ func (d *Disk) logOptions(cache *pebble.Cache) *pebble.Options {
 func (d *Disk) stateOptions(cache *pebble.Cache) *pebble.Options {
 	o := d.options(cache, d.writeBufferBytes())
 	o.DisableWAL = true
-	o.EventListener.FlushEnd = d.unflushed.noteFlush
+	o.EventListener.FlushEnd = d.noteFlush
 	o.L0CompactionThreshold = 2
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Without a journal, an ingestion is durable only if it goes straight into the tree.

@@ -98,6 +98,7 @@ func (s *Staging) Commit() error {
 		return err
 	}
 	defer s.disk.changes.Add(1)
+	defer s.disk.kept.age.Add(1)
 	return s.disk.State.write(func() error { return s.disk.State.db.Ingest(context.Background(), s.paths) })
 }
 

@@ -109,8 +109,3 @@ func (u *unflushed) noteFlush(info pebble.FlushInfo) {
 	}
 	u.filters.Store(new(slices.DeleteFunc(slices.Clone(u.list()), func(f *filter) bool { return f.pending == 0 && !f.unnumbered && f.last <= u.flushed })))
 }
-
-// Lookup is Get for the state. It searches no memtable for a key that none has.
-func (d *Disk) Lookup(key []byte) ([]byte, error) {
-	return get(d.State, key, &pebble.IterOptions{UseL6Filters: true, OnlyReadGuaranteedDurable: !d.unflushed.mayHave(key)})
-}
