@@ -84,7 +84,7 @@ func newGroup(n *node, p paddock.Partition, storage *raftlog.Log, stopApplier co
 		PreVote: true, CheckQuorum: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		AsyncStorageWrites: true,
 		MaxSizePerMsg:      entryBytes, MaxInflightMsgs: 256, MaxInflightBytes: 4 * entryBytes,
-		MaxCommittedSizePerReady: uint64(max(4<<20, 16*n.gatheredBytes())),
+		MaxCommittedSizePerReady: uint64(max(4<<20, 8*n.gatheredBytes())),
 		Logger:                   &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	g.slot.seen.Store(&sighting{g.id, storage.Hard.Term})

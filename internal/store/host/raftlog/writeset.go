@@ -21,6 +21,9 @@ type WriteSet struct {
 	seen []int32
 }
 
+// keptWrites is the most room that a set keeps between batches. One that catches up with a long log needs far more, once.
+const keptWrites = 1 << 16
+
 // A KeyValue is one write.
 type KeyValue struct{ Key, Value []byte }
 
@@ -71,6 +74,8 @@ func (s *WriteSet) Drain(batch *pebble.Batch) *pebble.Batch {
 		}
 	}
 	clear(s.Writes)
-	s.Writes = s.Writes[:0]
+	if s.Writes = s.Writes[:0]; cap(s.Writes) > keptWrites {
+		*s = WriteSet{}
+	}
 	return batch
 }
