@@ -97,8 +97,10 @@ func TestAnInterruptReachesItsOwnRequestAndNoLaterOne(t *testing.T) {
 		}
 	}
 	first, second := add(2), add(4)
-	if !in.interrupt(2) || !in.interrupt(2) || !isInterrupted(first) || isInterrupted(second) {
-		t.Error("the interrupt has not reached just the first request")
+	for range 2 {
+		if !in.interrupt(2) || !isInterrupted(first) || isInterrupted(second) {
+			t.Error("the interrupt has not reached just the first request")
+		}
 	}
 	in.remove(first)
 	in.remove(second)
