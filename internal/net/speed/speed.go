@@ -27,6 +27,8 @@ const (
 	seconds = 5
 	// Stalls are sampled by timers of about samplePause. One that is less than leastStall late is on time.
 	samplePause, leastStall = 40 * time.Millisecond, 5 * time.Millisecond
+	// The timing of a sync spans up to this many waits in the runtime's queue.
+	turnsInSync = 4
 	// A server is slow if its median is slowFactor times what most others had in their worst second, and is long enough to matter.
 	slowFactor          = 4
 	slowStall, slowSync = 2 * time.Millisecond, 20 * time.Millisecond
@@ -97,16 +99,23 @@ func (m *Meter) Run(ctx context.Context, then func(Reading)) {
 	var busy [seconds]float64
 	for i := 0; ; i = (i + 1) % seconds {
 		timeBefore, countBefore := m.syncs()
-		if stalls[i], busy[i] = sample(ctx); ctx.Err() != nil {
+		var queued time.Duration
+		if stalls[i], queued, busy[i] = sample(ctx); ctx.Err() != nil {
 			return
 		}
 		took, count := m.syncs()
-		syncs[i] = (took - timeBefore) / time.Duration(max(count-countBefore, 1))
+		syncs[i] = atDisk((took-timeBefore)/time.Duration(max(count-countBefore, 1)), queued)
 		reading := Reading{delayOf(stalls), delayOf(syncs), slices.Max(busy[:]), machine()}
 		if m.reading.Store(&reading); then != nil {
 			then(reading)
 		}
 	}
+}
+
+// atDisk takes from the time of a sync what its goroutines may have spent in the runtime's queue, which is long on a server that has too much
+// to do. That work would follow its leads. It never hides a slow disk for long, since a server that waits for its disk has an empty queue.
+func atDisk(sync, queued time.Duration) time.Duration {
+	return max(sync-turnsInSync*queued, min(sync, time.Nanosecond)) // zero would say that there was no sync
 }
 
 func delayOf(means [seconds]time.Duration) Delay {
@@ -120,8 +129,9 @@ func (m *Meter) syncs() (took time.Duration, count uint64) {
 	return time.Duration(metric.GetHistogram().GetSampleSum() * float64(time.Second)), metric.GetHistogram().GetSampleCount()
 }
 
-// sample returns how late timers are, on average, for a second, and how busy the process is. They fire at random, so that no regular pause falls between them.
-func sample(ctx context.Context) (stall time.Duration, busy float64) {
+// sample returns, on average for a second, how late timers are, how long the runtime's queue is, and how busy the process is.
+// Timers go ahead of that queue. They fire at random, so that no regular pause falls between them.
+func sample(ctx context.Context) (stall, queued time.Duration, busy float64) {
 	var stalled, samples time.Duration
 	began, spent := time.Now(), cpuTime()
 	for ; time.Since(began) < time.Second && ctx.Err() == nil; samples++ {
@@ -129,8 +139,9 @@ func sample(ctx context.Context) (stall time.Duration, busy float64) {
 		if wait.Until(ctx, due); time.Since(due) >= leastStall {
 			stalled += time.Since(due)
 		}
+		queued += wait.Yield()
 	}
-	return stalled / max(samples, 1), (cpuTime() - spent).Seconds() / max(time.Since(began), time.Second).Seconds() / float64(runtime.NumCPU())
+	return stalled / max(samples, 1), queued / max(samples, 1), (cpuTime() - spent).Seconds() / max(time.Since(began), time.Second).Seconds() / float64(runtime.NumCPU())
 }
 
 func cpuTime() time.Duration {

@@ -1,8 +1,16 @@
 package speed
 
 import (
+	"context"
+	"runtime"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 func TestOnlyAServerThatKeepsStandingOutIsSlow(t *testing.T) {
@@ -37,4 +45,36 @@ func TestOnlyAServerThatKeepsStandingOutIsSlow(t *testing.T) {
 			t.Errorf("%s: %q", name, why)
 		}
 	}
+}
+
+// It is on real time, since virtual time has no queue for a processor.
+func TestAServerWithTooMuchToDoDoesNotBlameItsDisk(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	ctx, cancel := context.WithCancel(t.Context())
+	var work sync.WaitGroup
+	defer work.Wait()
+	defer cancel()
+	for range 300 {
+		work.Go(func() {
+			for ; ctx.Err() == nil; runtime.Gosched() {
+				for began := time.Now(); time.Since(began) < 100*time.Microsecond; {
+				}
+			}
+		})
+	}
+	syncs := prometheus.NewHistogram(prometheus.HistogramOpts{Name: "syncs"})
+	work.Go(func() {
+		for ctx.Err() == nil {
+			syncs.Observe(wait.Yield().Seconds()) // a disk that takes no time
+		}
+	})
+	readings, others := 0, []Reading{{Sync: Delay{time.Millisecond, time.Millisecond}}}
+	NewMeter(wire.NewServer(nil), syncs).Run(ctx, func(r Reading) {
+		if readings++; readings == 3 {
+			if why := (Reading{Sync: r.Sync}).WhySlow(others); why != "" {
+				t.Error(why)
+			}
+			cancel()
+		}
+	})
 }

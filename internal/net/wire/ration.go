@@ -3,12 +3,12 @@ package wire
 import (
 	"container/heap"
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A server that begins every call as it arrives makes all its work wait alike, Raft, renewals and fences included.
@@ -95,9 +95,7 @@ func newRation(proceed func(*ticket)) *ration {
 
 func awaitCheck() bool {
 	time.Sleep(checkPause)
-	began := time.Now()
-	runtime.Gosched()
-	return time.Since(began) > queueTarget
+	return wait.Yield() > queueTarget
 }
 
 // Ration makes the methods' calls give way to all others while the server is overloaded. Those of other servers never do.
