@@ -23,8 +23,7 @@ func tuneServer() {
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		// The store sizes its shards by what it finds at the start.
-		all := runtime.GOMAXPROCS(0)
-		time.AfterFunc(2*time.Second, func() { fitProcessorsToLoad(min(minServerProcessors, all), all) })
+		time.AfterFunc(2*time.Second, serverProcessors(runtime.GOMAXPROCS(0)).fitToLoad)
 	}
 }
 
@@ -47,7 +46,7 @@ func tuneMount(memoryBytes int64) {
 		debug.SetGCPercent(200)
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		go fitProcessorsToLoad(1, min(maxMountProcessors, runtime.GOMAXPROCS(1)))
+		go processors{least: 1, most: min(maxMountProcessors, runtime.GOMAXPROCS(1))}.fitToLoad()
 	}
 }
 
@@ -68,37 +67,3 @@ func keepHeapWithin(limitBytes int64) {
 	}
 }
 
-const (
-	maxMountProcessors = 8
-	// A server has some processors tied up in calls to the disk.
-	minServerProcessors = 4
-	fittingPeriod       = 200 * time.Millisecond
-	// Processors are doubled when they are busier than this, and halved when half as many would be well below it.
-	busyShare = 0.7
-)
-
-// fitProcessorsToLoad keeps GOMAXPROCS as low as the work allows. While a processor is
-// idle, each goroutine that becomes ready wakes a thread to look for it, which on
-// a virtual machine costs more than serving a small request does.
-func fitProcessorsToLoad(least, most int) {
-	processors, spent, since := runtime.GOMAXPROCS(0), cpuTime(), time.Now()
-	for range time.Tick(fittingPeriod) {
-		before, elapsed := spent, time.Since(since)
-		spent, since = cpuTime(), time.Now()
-		switch busy := float64(spent-before) / float64(elapsed) / float64(processors); {
-		case busy > busyShare && processors < most:
-			processors = min(2*processors, most)
-		case busy < busyShare/3 && processors > least:
-			processors = max(processors/2, least)
-		default:
-			continue
-		}
-		runtime.GOMAXPROCS(processors)
-	}
-}
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
