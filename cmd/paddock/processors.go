@@ -17,12 +17,11 @@ const (
 	busyShare = 0.7
 )
 
-// processors has the bounds of GOMAXPROCS, and how many of those are taken to be waiting for the disk.
-type processors struct{ least, most, atDisk int }
+// processors has the bounds of GOMAXPROCS. The spare ones come on top of the most, for a process that has its cores to itself and needs them.
+type processors struct{ least, most, spare int }
 
 func serverProcessors(cores int) processors {
-	most := cores + diskProcessors
-	return processors{min(minServerProcessors, most), most, diskProcessors}
+	return processors{min(minServerProcessors, cores), cores, diskProcessors}
 }
 
 // fitToLoad keeps GOMAXPROCS as low as the work allows. While a processor is
@@ -42,13 +41,15 @@ func (p processors) fitToLoad() {
 
 // after returns how many processors should follow count of them, which have kept so many cores busy.
 func (p processors) after(count int, busyCores float64) int {
-	switch half := max(count/2, p.least); {
-	case count < p.least:
-		return p.least
-	case busyCores > busyShare*float64(count-p.atDisk):
+	switch cores := float64(p.most); {
+	case count == p.most && busyCores > cores/2, count > p.most && busyCores > cores/3:
+		return p.most + p.spare
+	case count > p.most:
+		return p.most
+	case busyCores > busyShare*float64(count):
 		return min(2*count, p.most)
-	case busyCores < busyShare*2/3*float64(half-p.atDisk):
-		return half
+	case busyCores < busyShare/3*float64(count):
+		return max(count/2, p.least)
 	}
 	return count
 }

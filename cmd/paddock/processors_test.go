@@ -5,7 +5,7 @@ import "testing"
 // settle returns the count that a steady demand for cores leads to, and fails if it never stops changing.
 func settle(t *testing.T, p processors, count int, demand float64) int {
 	for range 20 {
-		next := p.after(count, min(demand, float64(max(count-p.atDisk, 0))))
+		next := p.after(count, min(demand, float64(count)))
 		if next == count {
 			return count
 		}
@@ -15,14 +15,14 @@ func settle(t *testing.T, p processors, count int, demand float64) int {
 	return 0
 }
 
-func TestAServerHasAProcessorForEachBusyCoreBesideThoseAtTheDisk(t *testing.T) {
+func TestAServerHasSpareProcessorsOnlyWhileItNeedsItsCores(t *testing.T) {
 	for cores := 1; cores <= 64; cores++ {
 		p := serverProcessors(cores)
-		for _, from := range []int{cores, p.least, p.most} {
-			for demand := 0.0; demand <= float64(cores); demand += 0.25 {
-				count := settle(t, p, from, demand)
-				if float64(count-diskProcessors) < demand || count > cores+diskProcessors || demand == 0 && count > minServerProcessors {
-					t.Fatalf("%d cores, of which %.2f are wanted, get %d processors", cores, demand, count)
+		for _, from := range []int{p.least, cores, cores + diskProcessors} {
+			for share := 0.0; share <= 1; share += 0.05 {
+				count := settle(t, p, from, share*float64(cores))
+				if share > busyShare && count != cores+diskProcessors || share < 0.33 && count > cores || share == 0 && count > minServerProcessors {
+					t.Fatalf("%d cores, of which a share of %.2f is wanted, get %d processors", cores, share, count)
 				}
 			}
 		}
