@@ -47,6 +47,7 @@
 - [One refused write failed an open file for good](bug-one-refused-write-failed-an-open-file.md)
 - [Healthy servers held elections under load](bug-overload-brought-elections.md)
 - [Overload stalled every caller, however little it asked](bug-overload-stalled-every-caller.md)
+- [A busy leader blamed its disk, and gave up its leads](bug-a-busy-leader-blamed-its-disk.md)
 - [Two pauses of a follower made the next failover take 4 s](bug-pauses-passed-for-overload.md)
 - [Full disks dropped bytes that calls had counted](bug-full-disks-dropped-counted-bytes.md)
 - [A fixed set that booted late joined another for good](bug-a-late-set-joined-another.md)
