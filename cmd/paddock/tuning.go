@@ -66,4 +66,3 @@ func keepHeapWithin(limitBytes int64) {
 		}
 	}
 }
-
