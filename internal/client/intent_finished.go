@@ -22,8 +22,6 @@ const lingerFor = 10 * time.Millisecond
 type lingering struct {
 	mu     sync.Mutex
 	drafts map[*draft]*time.Timer
-	// underWay counts the changes in each partition. The next one often waits in the kernel for one of those.
-	underWay map[paddock.Partition]int
 }
 
 // lingerIfDue is dropIntentIfDue for a release. It needs file.mu, and reports whether it has taken over a use of the file.
@@ -41,25 +39,8 @@ func (d *draft) lingerIfDue() bool {
 	if l.drafts == nil {
 		l.drafts = map[*draft]*time.Timer{}
 	}
-	l.drafts[d] = time.AfterFunc(lingerFor, func() {
-		l.end(func(other *draft) bool {
-			if other == d && l.underWay[d.file.inode.Partition()] > 0 {
-				l.drafts[d].Reset(lingerFor)
-				return false
-			}
-			return other == d
-		})
-	})
+	l.drafts[d] = time.AfterFunc(lingerFor, func() { l.end(func(other *draft) bool { return other == d }) })
 	return true
-}
-
-func (l *lingering) count(p paddock.Partition, changes int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.underWay == nil {
-		l.underWay = map[paddock.Partition]int{}
-	}
-	l.underWay[p] += changes
 }
 
 func (l *lingering) take(most int, chosen func(*draft) bool) (taken []*draft) {
@@ -103,9 +84,7 @@ func (l *lingering) carry(p paddock.Partition) (files []paddock.Inode, end func(
 			d.endLingering()
 		}
 	}
-	l.count(p, 1)
 	return files, func(removed bool) {
-		l.count(p, -1)
 		for _, d := range carried {
 			if removed {
 				d.noteIntent(false)
