@@ -162,4 +162,4 @@ Sixteen seeds ran two at a time on three cores, without power cuts, rotten data 
 | 97014 | A punch of a fragmented file gave `EIO` with 3 s of patience, and another change of one took 18 s. This was not traced. |
 | 97017 | A walk of a snapshot took 26 s. This was not traced. |
 
-Two leads have no case yet. After an `fsync`, a `sendfile` or `copy_file_range` from another file failed in an outage, and the target still counted as complete (three runs). A writer that reopened a file right after its close seemed to get an intent without a bound, so that overwriting the whole file did not mend it (one run).
+Two leads have since been mended ([the first](bugs/writes/bug-a-copy-after-a-fence-failed-nothing.md), [the second](bugs/writes/bug-a-quick-reopen-got-an-intent-without-a-bound.md)). After an `fsync`, a `sendfile` or `copy_file_range` from another file failed in an outage, and the target still counted as complete (three runs). A writer that reopened a file right after its close seemed to get an intent without a bound, so that overwriting the whole file did not mend it (one run).

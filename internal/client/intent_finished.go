@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"sync"
@@ -72,6 +73,17 @@ func (d *draft) endLingering() {
 	d.dropIntentIfDue()
 	d.file.mu.Unlock()
 	d.file.client.files.release(d.file)
+}
+
+// outlastWiderIntent keeps a writer that begins within the file from taking over a finished writer's intent, which has no bound and cannot be given one.
+// If that is not removed in time, the write goes on under it.
+func (d *draft) outlastWiderIntent(ctx context.Context, reach uint64) {
+	d.file.mu.Lock()
+	isWider := reach < d.file.attr.Size && d.intent.within == 0 && d.failure() == nil && d.dropIntentIfDue()
+	d.file.mu.Unlock()
+	if isWider {
+		d.awaitReport(ctx)
+	}
 }
 
 // carry returns the files whose intents a change in p is to remove. End must be told whether that has succeeded.

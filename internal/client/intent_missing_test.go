@@ -187,6 +187,30 @@ func TestARerunInPlaceReplacesWhatADeadWriterKeptWithinTheFile(t *testing.T) {
 	}
 }
 
+func TestAWriterThatReopensItsFileAtOnceStillKeepsWithinIt(t *testing.T) {
+	for _, pause := range []time.Duration{0, 10 * time.Millisecond, time.Second} {
+		t.Run(pause.String(), func(t *testing.T) {
+			run(t, func(b bench) {
+				b.Must(b.Mounts[1].WriteFile("current", []byte("old")))
+				ctx, first := b.Context(), b.create("f", os.O_WRONLY)
+				b.Must(first.WriteAt(ctx, []byte("headtail"), 0))
+				second := b.create("f", os.O_WRONLY)
+				b.Must(first.FlushFor(ctx, func() client.Closer { return client.Listens }))
+				first.Release()
+				time.Sleep(pause)
+				b.Must(second.WriteAt(ctx, []byte("lost"), 0))
+				b.client.Abandon()
+				if b.Must(b.Fence(b.client.Epoch())); b.replacesWithRetries() {
+					t.Fatal("the dead writer's file replaced another")
+				}
+				if overwrite(0, "HEADTAIL")(b); !b.replacesWithRetries() {
+					t.Error("the file replaced no other once it had been overwritten")
+				}
+			})
+		})
+	}
+}
+
 func TestAMoveThatOnlyTheKernelRefusedBarsTheCopyOfAnIncompleteFile(t *testing.T) {
 	run(t, func(b bench) {
 		ctx, h, other, mover := b.Context(), b.create("f", os.O_WRONLY), b.Mounts[1].Client(), client.Caller{Thread: 7}

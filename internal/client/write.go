@@ -101,8 +101,10 @@ func (d *draft) writeInTurn(ctx context.Context, part Part) error {
 		return err
 	}
 	if !part.Mapped && !part.Synced {
+		reach := lostSpan(part.Offset, uint64(len(part.Data)), part.Append).To
+		d.outlastWiderIntent(ctx, reach)
 		defer part.through.holdIntent()()
-		err := d.ensureIntent(ctx, lostSpan(part.Offset, uint64(len(part.Data)), part.Append).To)
+		err := d.ensureIntent(ctx, reach)
 		if err != nil && ctx.Err() != nil && d.file.hasPiece(func(*piece) bool { return true }) {
 			return d.abandon(err) // so that no earlier write of a killed process lands later
 		} else if err != nil {

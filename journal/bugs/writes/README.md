@@ -63,6 +63,7 @@
 - [Holes that were exact to the byte made ordinary tools zero or miscopy data](bug-holes-finer-than-a-block-misled-tools.md)
 - [A killed bystander's close gave up the writes of other processes](bug-a-killed-bystander-gave-up-others-writes.md)
 - [A killed copy was published in part](bug-a-killed-copy-was-published-in-part.md)
+- [A writer that reopened its file at once got an intent without a bound](bug-a-quick-reopen-got-an-intent-without-a-bound.md)
 - [A million open files stopped all freeing](bug-many-open-files-stopped-all-freeing.md)
 - [Disks that all went back by a few seconds were believed](bug-notes-were-five-seconds-behind.md)
 - [A change that replaced nothing excused a loss](bug-a-change-that-replaced-nothing-excused-a-loss.md)
