@@ -274,3 +274,33 @@ func TestAppendsThatFollowCloselyShareOneIntent(t *testing.T) {
 		}
 	})
 }
+
+func TestAHeldDirectoryCanBeLentOnceItLiesStill(t *testing.T) {
+	run(t, func(b bench) {
+		b.client.OnRecall(func(paddock.Inode) bool { return true }, func(paddock.Inode, string) {})
+		dir := b.heldDir("shot")
+		isLentAfter := func(pause time.Duration, checks int) bool {
+			time.Sleep(pause)
+			for range checks {
+				_, err := b.client.Stat(b.Context(), dir)
+				b.Must(err)
+			}
+			time.Sleep(200 * time.Millisecond)
+			answer, _ := b.client.StillDir(dir)
+			return answer.AttrLasts > 0
+		}
+		if isLentAfter(0, 20) {
+			t.Error("it was granted while it was new")
+		}
+		if isLentAfter(4*time.Second, 2) {
+			t.Error("it was granted for the checks of one change")
+		}
+		if !isLentAfter(0, 8) || !b.client.Holds(dir) {
+			t.Error("it was not granted beside its holding")
+		}
+		if b.Must(b.Mounts[0].WriteFile("shot/g", []byte("next"))); isLentAfter(0, 0) {
+			t.Error("its own mount's change did not recall it")
+		}
+		b.expectTrue(dir, "f", "g")
+	})
+}

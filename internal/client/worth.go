@@ -107,6 +107,14 @@ func (c *Client) considerStat(attr *api.Attr) {
 	}
 }
 
+// considerHeld is for a stat that a holding has answered. Nothing of that is lent, so a directory that paths keep leading through is asked for as any other, once it lies still.
+func (c *Client) considerHeld(attr *api.Attr) {
+	if attr.IsDir() && c.servesKernel.Load() && c.isSettled(attr) && c.habits.checked(attr.Inode) {
+		c.cache.Want(schema.InodeKey(attr.Inode), false)
+		c.wantTimes(attr.Inode)
+	}
+}
+
 // KnowsTimes reports whether a stat of the directory would probably need no server.
 func (c *Client) KnowsTimes(dir paddock.Inode) bool {
 	return c.Holds(dir) || c.cache.Read(func(tx *cache.Tx) { tx.Get(schema.ChangeTimeKey(dir)); tx.Get(schema.SubdirectoriesKey(dir)) })
