@@ -101,9 +101,10 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		return r.end(err)
 	}
 	if !answer.IsDir() || !fs.fillMoved(&r, had, source, now, &answer.Attr, out) {
+		again := hadLink.File == answer.Inode || fs.acls.wasJustShown(answer.Inode)
 		fs.fillFound(&r, at, &answer, how == twinned, out)
 		// Only a name that is looked up a second time is leased, and only if nothing else rests on hearing the next look-up.
-		if answer.IsDir() && out.NodeId == had.ID && !had.Roams && !had.Pinned || hadLink.File == answer.Inode && out.AttrTimeout() > 0 && answer.Links == 1 {
+		if answer.IsDir() && out.NodeId == had.ID && !had.Roams && !had.Pinned || again && out.AttrTimeout() > 0 && answer.Links == 1 {
 			fs.lease(&r, now, out)
 		}
 	}

@@ -22,6 +22,9 @@ import (
 // recentFiles is more files than are asked about during one check of permissions.
 const recentFiles = 4096
 
+// A file that is used again within usedAgainWithin will probably be used once more within a lease.
+const usedAgainWithin = 10 * time.Second
+
 // acls keeps the kernel's copies of ACLs right.
 //
 // The kernel asks for a node's ACL when it checks anyone but the owner. It keeps that until it next asks for the attributes, or has a notice.
@@ -63,6 +66,12 @@ func (as *acls) note(attr *api.Attr, asked time.Time) {
 	if last, _ := as.recent.Peek(attr.Inode); asked.After(last.asked) {
 		as.recent.Add(attr.Inode, recentAttr{*attr, asked, last.hadOtherNames || last.Links > 1})
 	}
+}
+
+// wasJustShown reports whether the kernel has lately been given a file's attributes, though it may have been told to forget the file since.
+func (as *acls) wasJustShown(file paddock.Inode) bool {
+	last, known := as.recent.Peek(file)
+	return known && time.Since(last.asked) < usedAgainWithin
 }
 
 // getACL serves both getxattr(2) and the kernel's checks.
