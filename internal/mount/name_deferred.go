@@ -30,10 +30,8 @@ import (
 // An admitted is a process that the kernel has let create, or unlink, in a directory.
 type admitted struct {
 	process proc.Thread
-	// sealed tells the process from what it may be after entering a sandbox.
-	sealed bool
-	dir    paddock.Inode
-	did    deed
+	dir     paddock.Inode
+	did     deed
 }
 
 type deed int
@@ -45,14 +43,24 @@ const (
 )
 
 func admissionOf(r *request, did deed) admitted {
-	return admitted{r.asker().Process(), r.asker().HasNoNewPrivileges(), r.inode, did}
+	return admitted{r.asker().Process(), r.inode, did}
 }
 
 // noteAdmitted is for a request to create or unlink a file.
 func (fs *filesystem) noteAdmitted(r *request, did deed) {
-	if !fs.client.Holds(r.inode) {
-		fs.retries.admitted.Add(admissionOf(r, did), struct{}{})
+	if _, known := fs.retries.admitted.Get(admissionOf(r, did)); !known && !fs.client.Holds(r.inode) {
+		fs.retries.admitted.Add(admissionOf(r, did), r.asker().HasNoNewPrivileges())
 	}
+}
+
+// wasAdmitted forgets what a process did before it entered a sandbox, so that its next change is noted.
+func (fs *filesystem) wasAdmitted(r *request, did deed) bool {
+	sealed, known := fs.retries.admitted.Peek(admissionOf(r, did))
+	if known && sealed != r.asker().HasNoNewPrivileges() {
+		fs.retries.admitted.Remove(admissionOf(r, did))
+		return false
+	}
+	return known
 }
 
 // deferLookUp reports whether it has answered the look-up.
@@ -72,7 +80,7 @@ func (fs *filesystem) deferLookUp(r *request, in *fuse.InHeader, at dentry.Place
 	if purpose == proc.ToUnlink {
 		did = unlinked
 	}
-	if purpose == proc.ToAnyEnd || !fs.willBeAsked(r, &dir, did) || purpose == proc.ToCreateOrOpen && fs.retries.admitted.Contains(admissionOf(r, foundTaken)) {
+	if purpose == proc.ToAnyEnd || !fs.willBeAsked(r, &dir, did) || purpose == proc.ToCreateOrOpen && fs.wasAdmitted(r, foundTaken) {
 		return false, nil
 	}
 	switch purpose {
@@ -90,7 +98,7 @@ func (fs *filesystem) deferLookUp(r *request, in *fuse.InHeader, at dentry.Place
 
 // willBeAsked reports whether the kernel will let the caller's change through. A refusal would hide EEXIST or ENOENT.
 func (fs *filesystem) willBeAsked(r *request, dir *api.Attr, did deed) bool {
-	return fs.retries.admitted.Contains(admissionOf(r, did)) && fs.client.May(r.caller, dir, access.Write|access.Execute) == nil
+	return fs.wasAdmitted(r, did) && fs.client.May(r.caller, dir, access.Write|access.Execute) == nil
 }
 
 // deferSource is deferLookUp for a name at which the kernel has a file.

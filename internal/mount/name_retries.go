@@ -47,8 +47,8 @@ type retries struct {
 	emptying *lru.Cache[proc.Thread, schema.Link]
 	// made has the file that each thread has just created, until it first asks for its attributes.
 	made *lru.Cache[proc.Thread, paddock.Inode]
-	// admitted is for name_deferred.go.
-	admitted *lru.Cache[admitted, struct{}]
+	// admitted is for name_deferred.go. It says whether the process could gain no privileges then, which tells it from what it may be after entering a sandbox.
+	admitted *lru.Cache[admitted, bool]
 	// findings is for name_found.go.
 	findings *lru.Cache[proc.Thread, finding]
 }
@@ -63,7 +63,7 @@ func newRetries() retries {
 	threads, _ := lru.New[proc.Thread, retry](watchedRetries) // fails only for a size below 1
 	emptying, _ := lru.New[proc.Thread, schema.Link](watchedRetries)
 	made, _ := lru.New[proc.Thread, paddock.Inode](watchedRetries)
-	changers, _ := lru.New[admitted, struct{}](watchedRetries)
+	changers, _ := lru.New[admitted, bool](watchedRetries)
 	findings, _ := lru.New[proc.Thread, finding](watchedRetries)
 	return retries{threads, emptying, made, changers, findings}
 }
