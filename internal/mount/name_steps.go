@@ -16,7 +16,7 @@ import (
 
 // checkedDir is for a request for a directory's ACL.
 func (fs *filesystem) checkedDir(r *request, node uint64) {
-	if fs.trails.Of(r.thread()).Within != node {
+	if !fs.trails.IsWithin(r.thread(), node) {
 		fs.trails.Step(r.thread(), node)
 	}
 }

@@ -221,7 +221,7 @@ func (fs *filesystem) spareFound(r *request, at dentry.Place, found paddock.Inod
 func (fs *filesystem) expectBearer(r *request, parent uint64) {
 	above := fs.nodes.Expect(parent)
 	deadline := time.Now().Add(asidePatience)
-	for _, walker := range fs.trails.Threads.Keys() {
+	for _, walker := range fs.trails.Threads() {
 		seen := fs.trails.Of(walker).Latest
 		missed := func(dir dentry.Alias) bool {
 			return seen.Inode != dir.Inode && (seen.At == dir.Place || seen.At == dir.Former)

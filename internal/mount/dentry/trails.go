@@ -2,10 +2,11 @@ package dentry
 
 import (
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
@@ -23,7 +24,8 @@ const StepLasts = 5 * time.Second
 // Before each step along a path the kernel asks for the directory's attributes, to check a permission, unless those are lent (see mount/name_steps.go).
 // Only a rename looks up two names with no such request between them: its source, and then its target.
 type Trails struct {
-	Threads *lru.Cache[proc.Thread, trail]
+	mu      *sync.Mutex
+	threads *simplelru.LRU[proc.Thread, *trail]
 }
 
 type trail struct {
@@ -69,34 +71,66 @@ func (t trail) FileBeside(leftOut func(Sighting) bool) Sighting {
 }
 
 func NewTrails() Trails {
-	threads, _ := lru.New[proc.Thread, trail](watchedRenamers) // fails only for a size below 1
-	return Trails{threads}
+	threads, _ := simplelru.NewLRU[proc.Thread, *trail](watchedRenamers, nil) // fails only for a size below 1
+	return Trails{new(sync.Mutex), threads}
 }
 
+// Of returns a copy.
 func (t Trails) Of(by proc.Thread) trail {
-	seen, _ := t.Threads.Peek(by)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if seen, known := t.threads.Peek(by); known {
+		return *seen
+	}
+	return trail{}
+}
+
+// Threads returns those that have a trail.
+func (t Trails) Threads() []proc.Thread {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.threads.Keys()
+}
+
+// use needs the lock.
+func (t Trails) use(by proc.Thread) *trail {
+	seen, known := t.threads.Get(by)
+	if !known {
+		seen = new(trail)
+		t.threads.Add(by, seen)
+	}
 	return seen
 }
 
 // Step notes a request for a directory's attributes.
 func (t Trails) Step(by proc.Thread, dir uint64) {
-	seen := t.Of(by)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	seen := t.use(by)
 	seen.stepped, seen.SteppedAt, seen.Within = true, time.Now(), dir
-	t.Threads.Add(by, seen)
+}
+
+// IsWithin reports whether the thread's last request was a step into the directory.
+func (t Trails) IsWithin(by proc.Thread, dir uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	seen, known := t.threads.Peek(by)
+	return known && seen.Within == dir
 }
 
 // Leave notes that a thread is not about to check a name.
 func (t Trails) Leave(by proc.Thread) {
-	if seen := t.Of(by); seen.Within != 0 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if seen, known := t.threads.Peek(by); known {
 		seen.Within = 0
-		t.Threads.Add(by, seen)
 	}
 }
 
 // Walkers returns the threads that may be about to check a name in one of the directories, and when each took its step.
 func (t Trails) Walkers(dirs ...uint64) map[proc.Thread]time.Time {
 	walkers := map[proc.Thread]time.Time{}
-	for _, by := range t.Threads.Keys() {
+	for _, by := range t.Threads() {
 		if seen := t.Of(by); slices.Contains(dirs, seen.Within) && time.Since(seen.SteppedAt) < StepLasts {
 			walkers[by] = seen.SteppedAt
 		}
@@ -106,7 +140,9 @@ func (t Trails) Walkers(dirs ...uint64) map[proc.Thread]time.Time {
 
 // Follow notes a look-up. If that is of a rename's target, it returns what was found at the source.
 func (t Trails) Follow(by proc.Thread, now Sighting) (source Sighting) {
-	seen := t.Of(by)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	seen := t.use(by)
 	switch {
 	case seen.stepped:
 		seen.Before = seen.SteppedAt
@@ -129,6 +165,6 @@ func (t Trails) Follow(by proc.Thread, now Sighting) (source Sighting) {
 		}
 		seen.File = now
 	}
-	t.Threads.Add(by, trail{Source: source, Latest: now, Before: seen.Before, File: seen.File, earlierFiles: seen.earlierFiles, SteppedAt: seen.SteppedAt})
+	seen.Source, seen.Latest, seen.stepped, seen.Within = source, now, false, 0
 	return source
 }
