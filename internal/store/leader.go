@@ -51,7 +51,8 @@ type leader struct {
 	attempts    map[txID]*attempt
 	lastAttempt uint64
 	// due has, in their order, the uncommitted entries that have a deadline, and perhaps some earlier ones.
-	due []dueEntry
+	due     []dueEntry
+	waiters *waiters
 	// writes and resolved are scratch.
 	writes   raftlog.Writes
 	resolved []kv.Pair
@@ -151,15 +152,7 @@ func (l *leader) commit(ctx context.Context, request commitRequest) error {
 	if len(request.Parts) > 1 {
 		return l.coordinate(ctx, request, entered, began)
 	}
-	entry, o, err := l.admit(ctx, home, request.Ticket, nil)
-	if err != nil {
-		l.stayOrLeave(entered)
-		if err == errConflict {
-			return l.lose(ctx, o)
-		}
-		return err
-	}
-	return l.awaitCommit(ctx, entry, began, entered.leave)
+	return l.commitAsleep(ctx, home, request.Ticket, entered, began)
 }
 
 func (l *leader) serveCommit(ctx context.Context, request *commitRequest) (*verdict, error) {
