@@ -28,8 +28,6 @@ type admission struct {
 	entry    *host.Entry
 	obstacle obstacle
 	err      error
-	admitted time.Time
-	woken    chan struct{}
 }
 
 // admit puts the part's changes in the log, along with some of the store's own, if its compares hold.
@@ -44,16 +42,16 @@ func (l *leader) admit(ctx context.Context, p *part, place ticket, own raftlog.W
 
 // run takes the step at a moment when the window has every counter that the changes need.
 func (a *admission) run(ctx context.Context) {
-	for a.leader.steps.do(ctx, a.step); a.cold != nil && a.loadCold(); {
-		a.leader.steps.do(ctx, a.step)
+	for {
+		if a.leader.steps.do(ctx, a.step); a.cold == nil {
+			return
+		}
+		for i := range a.cold {
+			if a.cold[i].Value, a.err = a.leader.load(a.cold[i].Key); a.err != nil {
+				return
+			}
+		}
 	}
-}
-
-func (a *admission) loadCold() bool {
-	for i := 0; i < len(a.cold) && a.err == nil; i++ {
-		a.cold[i].Value, a.err = a.leader.load(a.cold[i].Key)
-	}
-	return a.err == nil
 }
 
 func (a *admission) step() {

@@ -51,8 +51,7 @@ type leader struct {
 	attempts    map[txID]*attempt
 	lastAttempt uint64
 	// due has, in their order, the uncommitted entries that have a deadline, and perhaps some earlier ones.
-	due     []dueEntry
-	waiters *waiters
+	due []dueEntry
 	// writes and resolved are scratch.
 	writes   raftlog.Writes
 	resolved []kv.Pair
@@ -152,7 +151,15 @@ func (l *leader) commit(ctx context.Context, request commitRequest) error {
 	if len(request.Parts) > 1 {
 		return l.coordinate(ctx, request, entered, began)
 	}
-	return l.commitAsleep(ctx, home, request.Ticket, entered, began)
+	entry, o, err := l.admit(ctx, home, request.Ticket, nil)
+	if err != nil {
+		l.stayOrLeave(entered)
+		if err == errConflict {
+			return l.lose(ctx, o)
+		}
+		return err
+	}
+	return l.awaitCommit(ctx, entry, began, entered.leave)
 }
 
 func (l *leader) serveCommit(ctx context.Context, request *commitRequest) (*verdict, error) {
