@@ -46,6 +46,19 @@ The next changes were measured in one process, with 400 goroutines that create, 
 `store/races_test.go` forces each race, and `sabotage/reads_test.go` shows that twelve safeguards each have a test that fails without them, and that the simulation notices three kinds of stale read.
 The test of glances beside running writers was also built with a random yield before every statement of the read and admission paths. It passed 100 times of 100, and failed 6 times of 10 without the mark of an admission.
 
+## How admissions queue
+
+Three designs ran in turn on the busy leader, at "Describe a leader's reads, and what freeing them from its mutex gained". The host was busy at first, so each run has the seconds that it stole.
+
+| | Commits a second (stolen) | µs each |
+|---|---|---|
+| The combiner | 23,418 (68) / 31,107 (10) / 31,088 (9) | 223 / 209 / 213 |
+| A queued caller is woken once, by its commit | 28,921 (42) / 31,242 (8) / 32,213 (2) | 209 / 207 / 213 |
+| A plain mutex | 28,003 (15) / 30,915 (15) / 32,422 (2) | 221 / 209 / 214 |
+
+They cannot be told apart. The second is "Wake a queued caller once, when its entry is committed", and "Wake a queued caller after its admission again" removes it.
+With reads gone and a step of 12 µs, the mutex no longer needs a combiner for speed. It stays because it bounds what one mount's flood adds to the others' wait, and because a plain mutex was not tried on machines that stall.
+
 ## What did not work, and wrong guesses
 
 - The first measurement of the pages showed no gain. The load reused its key strings, so Go's maps compared only their addresses, and it never read a value.
