@@ -26,7 +26,7 @@ Replies cannot share a write, since each mount has about one call under way.
 So each sync takes a processor out of use. With the data in memory, the same single processor made 12,294 commits a second.
 
 The first form ("Give a busy server two more processors than it has cores") counted two processors as always at the disk. **It lost where six servers share one core:**
-27 / 40 / 66 files a second against 54 / 109 / 86, and 178 / 268 against 190 / 287. The second ("Give a server spare processors only while it uses most of its cores") leaves such servers as they were.
+27 / 40 / 66 files a second against 54 / 109 / 86, and 178 / 268 against 190 / 287. The second ("Give a server spare processors only while it uses most of its cores") leaves such servers as they were, and made 365 / 363 where the build from before this work made 364 / 245.
 The rows for 4 and 8 cores are of the first form, which ends at the same number of processors. Under a quota of processor time the spare ones may cause throttling. That was not tried.
 
 ## Overload
