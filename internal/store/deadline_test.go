@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -40,5 +41,31 @@ func TestNoReadPassesAnUncommittedUpdateOnceItsDeadlineHasPassed(t *testing.T) {
 		go c.leader(0).store().Update(WithDeadline(t.Context(), time.Now().Add(50*time.Millisecond)), 0, put(k, "new"))
 		time.Sleep(100 * time.Millisecond)
 		c.expect(k, "new")
+	})
+}
+
+// Whoever asked for the update moves on at its deadline, and the view may see what they do next in another partition.
+func TestAViewOfTwoPartitionsThatOutlastsADeadlineSeesTheUpdate(t *testing.T) {
+	t.Parallel()
+	simulate(t, 5, 2, func(t *testing.T, c *cluster) {
+		c.boot()
+		cause, effect, s := key(0, "cause"), key(1, "effect"), c.leader(0).store()
+		slowLogs(700*time.Millisecond, c.leader(0))
+		go s.Update(WithDeadline(t.Context(), time.Now().Add(50*time.Millisecond)), 0, put(cause, "new"))
+		time.Sleep(10 * time.Millisecond)
+		moveOn := sync.OnceFunc(func() {
+			time.Sleep(50 * time.Millisecond)
+			c.must(c.leader(1).store().Update(t.Context(), 1, put(effect, "new")))
+		})
+		var causeSeen, effectSeen []byte
+		c.must(s.View(t.Context(), 0, func(tx kv.Tx) error {
+			causeSeen = tx.Get(cause)
+			moveOn()
+			effectSeen = tx.Get(effect)
+			return nil
+		}))
+		if string(causeSeen) != "new" || string(effectSeen) != "new" {
+			t.Errorf("the view saw the cause as %q, and the effect as %q", causeSeen, effectSeen)
+		}
 	})
 }

@@ -264,7 +264,7 @@ func (l *leader) advance(scan *read) (missed []kv.Pair) {
 
 // validate is for a transaction that changes nothing. Writes that nobody can have
 // seen yet do not trouble it, because it can be ordered before them.
-// Its reads have waited for those that were past their deadline.
+// That does not hold of one that is past its deadline: its caller has moved on, and a later read in another partition may have seen what it did next.
 func (l *leader) validate(ctx context.Context, p *part) error {
 	return l.validateAsOf(ctx, p, math.MaxUint64)
 }
@@ -290,6 +290,10 @@ func (l *leader) validateAsOf(ctx context.Context, p *part, asOf host.Seq) error
 		through = min(through, max(asOf, l.preparations.all.lastFinish))
 	}
 	o, blocked := l.obstacleTo(&part{Term: p.Term, Reads: p.Reads}, through, ticket{}, false)
+	for i := 0; asOf == math.MaxUint64 && i < len(p.Reads) && !blocked; i++ {
+		o.entry = l.overdueWriter(p.Reads[i])
+		blocked = o.entry != 0
+	}
 	l.mu.Unlock()
 	if blocked {
 		return l.lose(ctx, o)
