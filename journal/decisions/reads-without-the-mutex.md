@@ -67,3 +67,23 @@ With reads gone and a step of 12 µs, the mutex no longer needs a combiner for s
 - Reads of a decided part need not wait for its last entry. In files traced across machines, the mount's own calls already cover most of that wait, which left about 3 ms of the 140 that the first file of a directory takes. It was not built.
 - A commit logs 10 writes and 427 bytes. Counters that are written again within an entry are 13% of those bytes, and the log still carries them.
 - A sabotage that takes the window out of every read stops the simulated cluster from healing before any history is judged. The sabotages therefore spare the changes.
+
+## What stands in the way
+
+The aim was 35,000 commits a second with listings. At "Describe a leader's reads, and what freeing them from its mutex gained", which also has work on the host, the wire and the rules, the busy leader made 31,100 to 32,400, at about 210 µs each on 6.5 to 7 of its 8 cores. So processors are the limit. The trial put the least at 49 µs a call for the wire alone, and bounded 8 cores at about 54,000.
+
+| Of the leader's processor time | |
+|---|---|
+| System calls | 12.6% |
+| Point reads beyond the window | 11.5% |
+| The allocator | 8.0% |
+| Listing, of which the scan is 2.9 | 7.6% |
+| The serial step, which is 0.4 of a core | 5.7% |
+| Applying | 5.4% |
+| Point reads within the window | 4.8% |
+
+These overlap a little. The reads beyond the window are a deleted file's entry, inode, extent and owner, and a new file's missing names and rows. Pebble's iterators have since been kept between them, which this run lacks.
+
+On a schedule of 30,000 a second, a commit took 14.6 ms where all five servers shared one disk, and 6.4 ms with their data in memory. A lone commit took 3.4 ms on that disk. Each is one run. Admission was 1.2 and 0.5 ms of that, and the rest was mostly the log and the peers.
+
+Two costs are known by reading, and were not measured. A short scan of a busy directory walks over that directory's unapplied writes with the mutex held, and those may be thousands. One listing of over 32 pages builds a mirror that nobody may use again.
