@@ -53,7 +53,7 @@ The rows leave out block servers, late timers, and some steps that the join miss
 2. **On good machines, the first file in a new directory decides the slowest 1%.** On the five best render nodes such files were 2% of all and 37% of the slowest 1%. They took 140 ms, where the next file there took 61.
    They wait in turn for the `mkdir`'s prepare and decision (33 ms), for two look-ups, of which the first waits for the second partition to finish (19), and for the commit that marks the holding (13).
 3. **A stalled leader stays late for longer than its stall.** One create spent 79 ms in its rule and 69 in admission, of which the leader's processors were taken away for 16.
-4. **The trial's suspects were small here.** No file of the slowest 1% waited long for a free thread, and the kernel's lock and recalls came to 2%.
+4. **The trial's suspects were small here.** The slowest 1% waited under 2 ms for a free thread, on average, and the kernel's lock and recalls came to 2% of their time.
 
 **A wrong guess.** Leads moved 50 times in 150 s without a fault, and we took that for flapping. It was the busy leader shedding its other partitions at the start of each short run, and taking them back between runs, as it should.
 It did spoil three runs: each run's directory was in another partition, so the leader shed the one that had just become busy. `farm-turns` now keeps a series in one partition.
