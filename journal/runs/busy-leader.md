@@ -24,6 +24,8 @@ It had five metadata servers of 8 cores, three block servers of 4, and 800 mount
 These were written before the machines were borrowed. The farm has the trial's shape.
 
 1. Where does the processor time of a loaded leader, a follower, a block server and a mount go, once the convoy is gone? Where do single slow files of the main job wait, from the system call to the leader's log? How much of that is the machines' doing?
+2. Once the first changes to the leader and the node are in, what is the next limit? Which rate holds on a schedule?
+3. What do the last build and `b081fdbd` do in turn on the same machines: flat out, on a schedule, in one directory, in the main job with faults, and at twice the capacity?
 
 ## Where single slow files wait
 
