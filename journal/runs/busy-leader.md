@@ -59,3 +59,12 @@ The rows leave out block servers, late timers, and some steps that the join miss
 
 **A wrong guess.** Leads moved 50 times in 150 s without a fault, and we took that for flapping. It was the busy leader shedding its other partitions at the start of each short run, and taking them back between runs, as it should.
 It did spoil three runs: each run's directory was in another partition, so the leader shed the one that had just become busy. `farm-turns` now keeps a series in one partition.
+
+## Halfway
+
+Once the first changes to the leader, the calls and the node were in (`c7fd7e24`), other machines gave these single runs. Three more were void, since the deployment ran late.
+
+- **The leader** made 29,300 commits a second at 23 ms each, with 1% stolen, where the build above had made 17,700 at 53. With 15% stolen it did not hold 6,500 files a second on a schedule.
+- **Its next limit was the mutex of the grants' ledger,** with 67% of all waits for a mutex. `SetIntent` was still 0.55 to 0.67 commits a file when a commit took over 20 ms, and 0.25 at 12 ms.
+- **A new directory's holding** is now asked for during the first look-up ("Ask for a new directory's holding while its name is looked up"). The first file's wait for it fell from 13 ms to under 1.
+- **A file still made 68 requests,** of which 20 were for ACLs, 17 for names and 16 for attributes.
