@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -129,11 +130,16 @@ func (l *library) Access(name string) error {
 }
 
 func (l *library) Open(name string, flags int) (File, error) {
-	handle, err := l.open(name, flags)
-	if err == syscall.ESTALE { // it was replaced after the look-up; the kernel too would try once more
-		handle, err = l.open(name, flags)
-	}
+	handle, err := againIfStale(func() (*client.Handle, error) { return l.open(name, flags) })
 	return &libraryFile{ctx: l.ctx, handle: handle}, err
+}
+
+// againIfStale tries once more, as the kernel would, if the file was replaced after its look-up. A server's error only wraps its errno.
+func againIfStale(open func() (*client.Handle, error)) (*client.Handle, error) {
+	if handle, err := open(); !errors.Is(err, syscall.ESTALE) {
+		return handle, err
+	}
+	return open()
 }
 
 func (l *library) open(name string, flags int) (*client.Handle, error) {

@@ -30,3 +30,4 @@
 ## Attempts that failed
 
 - [A second look-up of one name outlasts SIGKILL](open-a-second-look-up-outlasts-sigkill.md)
+- [The benchmark's clients never opened a replaced file again](bug-the-benchmarks-clients-never-opened-again.md)
