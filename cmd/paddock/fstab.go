@@ -62,6 +62,7 @@ type helperRequest struct {
 	args []string // for this program
 	log  string
 	fake bool
+	all  bool // see parentMountsAll
 	// A remount changes the kernel's options at mountpoint. The process keeps its own.
 	remount       bool
 	mountpoint    string
@@ -76,6 +77,7 @@ func parseHelperArgs(args []string) (*helperRequest, error) {
 	fake := flags.BoolP("fake", "f", false, "check the options, and mount nothing")
 	sloppy := flags.BoolP("sloppy", "s", false, "ignore unknown options")
 	namespace := flags.StringP("namespace", "N", "", "the mount namespace to work in")
+	all := flags.Bool("all", parentMountsAll(), "leave a running mount alone, as \"mount -a\" does")
 	flags.StringP("types", "t", "", "ignored")
 	flags.BoolP("no-mtab", "n", false, "ignored")
 	flags.BoolP("verbose", "v", false, "ignored")
@@ -91,12 +93,13 @@ func parseHelperArgs(args []string) (*helperRequest, error) {
 		source = filepath.Join(source, cluster.ConfigName)
 	}
 	request := &helperRequest{
-		args: []string{"mount", "--config", source, "--source", flags.Arg(0), mountpoint}, fake: *fake, mountpoint: mountpoint,
+		args: []string{"mount", "--config", source, "--source", flags.Arg(0), mountpoint}, fake: *fake, all: *all, mountpoint: mountpoint,
 		log: "/var/log/paddock" + strings.ReplaceAll(mountpoint, "/", "-") + ".log",
 	}
 	list := strings.Join(*options, ",")
 	if *namespace != "" {
-		request.elsewhere = []string{"nsenter", "--mount=" + *namespace, "--", os.Args[0], fmt.Sprint("--sloppy=", *sloppy), "--options=" + list, "--", flags.Arg(0), flags.Arg(1)}
+		request.elsewhere = []string{"nsenter", "--mount=" + *namespace, "--", os.Args[0], fmt.Sprint("--sloppy=", *sloppy), fmt.Sprint("--all=", *all),
+			"--options=" + list, "--", flags.Arg(0), flags.Arg(1)}
 	}
 	known := newMountCommand().Flags()
 	each := optionPattern.FindAllString(list, -1)
@@ -134,7 +137,7 @@ func (r *helperRequest) carryOut(ctx context.Context) error {
 		return command.Run()
 	case r.remount:
 		return mount.Remount(r.mountpoint, r.kernelOptions)
-	case mountpoint.IsMounted(r.mountpoint) && parentMountsAll():
+	case r.all && mountpoint.IsMounted(r.mountpoint):
 		return nil
 	}
 	return r.start(ctx)

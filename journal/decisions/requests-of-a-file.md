@@ -8,19 +8,21 @@ Each request that was removed saved about 80 µs, though the mount answers the c
 We logged each look-up and each request for attributes or an ACL with its path and its caller's system call. These are the counts for one file, on Linux 7.3, as a member of a group in trees of mode 2770.
 Four mounts ran at 250 files a second, for 10 s after a warm-up of 5 s.
 
-| Asked about | By | Before | After | The least that the kernel allows |
-|---|---|---|---|---|
-| The top directory's ACL | Every path | 13.7 | 0 | 0 |
-| The output's directory: attributes and ACL | 2 checks in a create, 4 in a rename, 2 in an unlink, and the task's `stat` | 11.5 | 11.5 | 11.5 |
-| Its parents that churn: the same | 1 check in each of about 4 paths | 7.5 | 6.4 | The same, while they churn |
-| Directories that the mount had made 2 to 10 s before | Every path | 5.5 | 0.5 | 0 |
-| The inputs' directories: look-up and ACL | Renewals, every 2 s | 2.3 | 2.6 | 2.3 |
-| The inputs, and missing names | The same | 6.5 | 6.0 | 5.7 |
-| The output's name, and its attributes as the create ends | Each change | 4.1 | 4.1 | 4.1 |
-| Open, read, write, flush, release, forget, and the changes | | 14.1 | 14.1 | 13.4 |
-| All | | 65.5 | 45.7 | 44 |
+| Asked about | By | Before | After |
+|---|---|---|---|
+| The top directory's ACL | Every path | 13.7 | 0 |
+| The output's directory: attributes and ACL | 2 checks in a create, 4 in a rename, 2 in an unlink, and the task's `stat` | 11.9 | 11.9 |
+| Its parents: the same, while they churn | 1 check of each, in about 4 paths | 7.5 | 6.4 |
+| Directories above the inputs that are not lent | Every path | 5.5 | 0.5 |
+| The inputs' directories: look-up and ACL | Renewals, every 2 s | 2.3 | 2.6 |
+| The inputs, and missing names | The same | 6.5 | 6.0 |
+| The output's name, and its attributes as the create ends | Each change | 4.1 | 4.1 |
+| Open, read, write, flush, release, forget, and the changes | | 15.2 | 15.2 |
+| All | | 67 | 47 |
 
-With `--access acl` or `public` it is now 48, in runs that fell behind their schedule and so renewed more. With no warm-up it is 48 too, with 1.8 calls of `Lookup` and 1.7 of `Fetch` in place of 0.7 and 0.6.
+**The least that the kernel allows is about 31:** the second row and the last two, with every input lent and no parent churning. Each parent that churns adds 2 to each path.
+
+With `--access acl` or `public` it is now 50, in runs that fell behind their schedule and so renewed more. With no warm-up it is 48, with 1.8 calls of `Lookup` and 1.7 of `Fetch` in place of 0.7 and 0.6.
 With 32 mounts more parents churn, and cost 15.
 
 ## What was changed
@@ -31,7 +33,7 @@ With 32 mounts more parents churn, and cost 15.
 | A directory that its maker holds is lent once it lies still, and not only when the holding ends | 3 to 5 requests with four mounts. It is less with more, since each has made fewer of the directories. Not timed. |
 | A file's name is leased if it was looked up in the last 10 s, though the kernel has dropped it since | 0.6 requests. Not timed. |
 | A create or an unlink does not read its caller's status again | Looks in `/proc` went from 27 to 24, one of them with the requests above. That was 1.3% of the mount's profile. |
-| A thread's trail is changed in place | Copies of it were 2% of that profile. |
+| A thread's trail is changed in place | Copies of it were 2% of that profile. Not measured afterwards. |
 
 ### The top directory
 
@@ -50,7 +52,7 @@ The kernel makes the inode of a FUSE root before `INIT` says that there are ACLs
 
 ## What stands in the way
 
-Checks of directories that are being changed are 28 of the 57 requests with 32 mounts. A check makes the kernel forget the ACL, ask for the attributes, and then ask for the ACL. We read the kernel for a way round, and built none of these.
+Checks of directories that are being changed are 28 of the 60 requests that were left with 32 mounts after the first change. A check makes the kernel forget the ACL, ask for the attributes, and then ask for the ACL. We read the kernel for a way round, and built none of these.
 
 | Idea | Why it fails |
 |---|---|
@@ -64,7 +66,7 @@ Checks of directories that are being changed are 28 of the 57 requests with 32 m
 
 ## The directory's lock
 
-The kernel holds it through a check, the look-up and the change. In the main job those look-ups [are left to the change](fewer-calls.md), so the lock already covers one round trip, and 4 to 7 local requests.
+The kernel holds it through a check, the look-up and the change. In the main job those look-ups [are left to the change](fewer-calls.md), so the lock already covers one round trip, and 3 to 6 local requests.
 A process's first create and first unlink in each directory take a second one, and so does the unlink of a file that the kernel still has.
 A mount's changes in one directory therefore queue once a commit takes longer than the time between them, which is 40 ms in the main job's busiest directory at 50 files a second.
 
