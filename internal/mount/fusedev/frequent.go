@@ -10,14 +10,17 @@ import (
 // go-fuse allocates a channel and 600 bytes for each request, and copies it in and out. Nine requests in ten
 // are of the few kinds below, which are so quick that this matters. They go to the filesystem as they lie in their frames.
 
-// isFrequent reports whether the request is one for handleFrequent. A mount that logs its requests has none, since go-fuse does that.
+// isFrequent reports whether the request is one for handleFrequent. A mount has none if go-fuse must see them all, to log them or to answer for reservedName.
 func (d *Device) isFrequent(r request) bool {
+	if d.logs || d.reservesName {
+		return false
+	}
 	switch r.header().Opcode {
 	case opLookup, opGetAttr, opOpen, opFlush, opRelease, opForget:
-		return !d.logs
+		return true
 	case opGetXattr:
 		size := inOf[fuse.GetXAttrIn](r).Size
-		return !d.logs && size > 0 && int(size) <= smallBytes-outHeaderBytes
+		return size > 0 && int(size) <= smallBytes-outHeaderBytes
 	}
 	return false
 }
