@@ -132,6 +132,9 @@ func parseHelperArgs(args []string) (*helperRequest, error) {
 func (r *helperRequest) carryOut(ctx context.Context) error {
 	switch {
 	case r.elsewhere != nil:
+		if os.Getenv("PATH") == "" { // mount(8) clears it
+			os.Setenv("PATH", "/usr/sbin:/usr/bin:/sbin:/bin")
+		}
 		command := exec.CommandContext(ctx, r.elsewhere[0], r.elsewhere[1:]...)
 		command.Stderr = os.Stderr
 		return command.Run()
