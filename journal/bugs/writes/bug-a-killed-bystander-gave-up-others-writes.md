@@ -9,7 +9,7 @@ so that a dead task's bytes cannot land over its rerun's. But these bytes were t
 
 **Fix.** The draft notes which threads have unpublished writes. A killed close pins nothing if each of those lives in another process, whose own close is still to come (`StandsBy`). Stores to a map have no thread, so they pin as before.
 
-With that, the copies ran out of time instead. Each round of a recall read the maps of every process on the machine. It now does so only if the file's known users leave the question open. 20 copies had all timed out, and then none of 24 did.
+With that, the copies ran out of time instead. Each round of a recall read the maps of every process on the machine. It now does so only if the file's known users leave the question open. 20 copies had all timed out, and then 3 of 136 did.
 
 **Cost.** A comparison for each write. Only a close that has been given up looks in `/proc`.
 
