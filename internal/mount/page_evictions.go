@@ -186,15 +186,17 @@ func (k *evicter) ReadsAlone(inode paddock.Inode) bool {
 
 func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
 	_, isSentTo := k.senders(inode)
-	mapped := false
 	k.anyOf(k.storers(inode), inode, func(reader *directReader, _ proc.Sources) bool {
+		if !isSentTo && !reader.able.Load() {
+			return false
+		}
 		if maps, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)}); has == proc.Yes { // in doubt, MayBeReadInto has the sync fail
-			mapped, e.Needed = true, e.Needed || isSentTo || reader.able.Load()
+			e.Needed = true
 			maps.PageOut()
 		}
 		return false
 	})
-	if !mapped {
+	if !e.Needed {
 		return e
 	}
 	_ = k.reopen(inode, keepingVisit, func(fd int) { // the pages show what has come of it
@@ -203,14 +205,6 @@ func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
 	})
 	if e.Gone = k.Missing(inode, pages); !k.mapsDirectFiles && !k.hidesUnfilled.Load() {
 		e.Gone = slices.DeleteFunc(slices.Clone(pages), func(index uint64) bool { return k.hasPage(inode, index) })
-	}
-	if !isSentTo && len(e.Gone) < len(pages) { // a stranger may have pinned the rest
-		for _, process := range proc.UserProcesses() {
-			if process.HasSender() {
-				k.noteSender(inode, process)
-				e.Needed = true
-			}
-		}
 	}
 	return e
 }

@@ -60,12 +60,7 @@ func (fs *filesystem) readInOneState(r *request, f *openFile, into []byte, offse
 		fs.longReads.latest.Remove(r.thread())
 		return 0, errSourceChanged
 	}
-	if !follows && len(into) == maxPartBytes {
-		if last, follows, err = fs.readAtOnce(r, f, offset); err != nil {
-			return 0, err
-		}
-	}
-	for overtaken := !follows || last.storedTo == 0; overtaken; { // by a truncation, which leaves no extents from which to finish the call
+	for overtaken := true; overtaken; { // by a truncation, which leaves no extents from which to finish the call
 		n, err = fs.readDirect(r, f, into, offset)
 		part.extents = f.ExtentMapAt(offset)
 		overtaken = err == nil && n == len(into) && n >= maxPartPages && f.LastAttr().Size < offset+uint64(n)
@@ -87,21 +82,6 @@ func (fs *filesystem) readInOneState(r *request, f *openFile, into []byte, offse
 	return n, fs.fillMaps(r, offset, into[:n])
 }
 
-// readAtOnce stores all of a long call in its caller's memory before the kernel has counted any, so that it can begin again after a truncation.
-func (fs *filesystem) readAtOnce(r *request, f *openFile, offset uint64) (stored readPart, ok bool, _ error) {
-	call, err := fs.callIn(r)
-	if err != nil {
-		return readPart{}, false, err
-	}
-	read, seen := r.thread().ReadOf(call, uint64(r.inode), offset)
-	if !seen || read.Start != offset || read.Length() <= maxPartBytes {
-		return readPart{}, false, nil
-	}
-	stored = readPart{file: f, end: offset}
-	stored.storedTo, err = fs.readAgain(r, stored, read)
-	return stored, stored.storedTo > offset, err
-}
-
 // mendRead replaces the n bytes that have been read after the last part, if they are seen to be of the same call.
 func (fs *filesystem) mendRead(r *request, last *readPart, into []byte, n int) (_ int, storedTo uint64, err error) {
 	call, err := fs.callIn(r)
@@ -116,7 +96,7 @@ func (fs *filesystem) mendRead(r *request, last *readPart, into []byte, n int) (
 		n, err = fs.readAfterSums(r, last, into, n)
 		return n, 0, err
 	}
-	if !seen || read.Start >= last.end && last.storedTo == 0 {
+	if !seen || read.Start >= last.end {
 		return n, 0, nil
 	}
 	if storedTo = last.storedTo; storedTo == 0 {

@@ -40,3 +40,14 @@ Other work shared the machine, so the last column varies with its number of proc
 
 The first fix had guessed from lengths, and dropped finished copies. [The new one](../bugs/writes/bug-a-killed-copy-was-published-in-part.md) drops a copy only on the dying thread's own evidence, and uses the length only to decide whether to look.
 Our first form kept that record with the open file. It dropped nothing, because the task closed an inherited read-only descriptor first, and that ended the call. It is now kept by inode.
+
+## What is still open
+
+| Loss | How the attempt ended |
+|---|---|
+| A long read beside a truncation | [A fix holds](../bugs/reads/open-a-long-read-beside-a-truncation-can-be-short.md), and makes every long read four times as slow. |
+| A stranger's first message into a map | [A fix holds](../bugs/maps/bug-a-message-into-a-map-was-lost.md), and needs more testing than it had. |
+| A ring's write whose entry has been used again | [Nothing shows where it ends](../bugs/writes/bug-three-edges-of-writes-through-a-ring.md). |
+| `trash restore` beside renames | Nothing was built. More walks only make a miss rarer, and a directory's times cannot tell a move from a job that makes files. A stored count of the directories that have been moved into each would: a restore is whole once no count has risen since it listed that directory. |
+
+Both fixes are removed by "Remove two fixes that cost every long read and every recall".

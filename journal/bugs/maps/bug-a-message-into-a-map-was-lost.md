@@ -14,4 +14,8 @@ If the wait lasts 10 s, or the kernel drops a page by itself while a sender is s
 **Cost.** Each load through an `O_RDWR` descriptor reads one file in `/proc`. Other nodes wait for a message to end, and a sender that never pauses can make its receiver's sync fail.
 
 **What is left.** Any other sender is unknown, so its first message into pages that the receiver has touched can be lost (`first-message-from-a-stranger-survives`, 20 of 20).
-Any process may be that sender, and `/proc` shows no call of a thread that has a processor. To look at every thread, or to reclaim, at every recall would narrow that, but each turn of a database's map would pay for it. That was not built.
+Any process may be that sender, and `/proc` shows no call of a thread that has a processor.
+
+"Attempt: reclaim a map's pages at every recall" has the pages reclaimed once, and looks for a sender among all threads if some are left. It lost 0 messages of 60, against 58.
+A turn of a map between two nodes took 84 ms against 71, and 120 against 78 if two processes share it, on a busy machine. It can still miss a sender that is running just then.
+It was removed because it changes every recall of a map, and had been run with no other case. It is worth landing once the cases of maps, SQLite and LMDB have run with it.

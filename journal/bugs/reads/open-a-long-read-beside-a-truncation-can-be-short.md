@@ -16,10 +16,12 @@
 
 In each failure that we traced, the block servers had already freed the old bytes. They do so within a fraction of a second.
 
+**Built, and removed.** "Attempt: store all of a long read before its first part is answered" is exact for a read that is seen. With three cases on three cores it gave 0 wrong reads of 60, against 44.
+But every long read pays: 64 MiB took 261 and 294 ms, against 60 and 75, and three times the mount's processor time. Each byte is copied twice more, and the steps are fetched in turn.
+
 **Not built.**
 
 - To take the shared delegation for each long read would make the truncation wait. It costs every such read two commits, and a dead reader would hold up writers for a lease.
-- To fetch the whole call before its first part is answered would be exact, and copies each byte twice more.
-- To free bytes later only moves the limit.
+- To free bytes later only moves the limit, unless the servers wait for a census that no mount answers while an earlier long read is under way. That would cost reads almost nothing, and is the next thing to try.
 
 **Cost.** Each direct read takes the file's mutex once or twice more.
