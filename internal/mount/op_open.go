@@ -193,7 +193,7 @@ func (fs *filesystem) release(f *openFile) {
 		fs.endPagedCall(c)
 	}
 	fs.releaseUnseen(f)
-	fs.releaseKilledCopy(f)
+	fs.forgetCopy(f)
 	if f.LeavesStalePages() {
 		_ = f.record.Drop(context.Background()) // the recall after the fence goes on trying
 	}

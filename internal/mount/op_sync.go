@@ -20,8 +20,8 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	r.ctx.savesWrites = true
 	f := fs.files.get(in.Fh)
 	f.flushes.Add(1)
-	givesUp := fs.closesKilledCopy(&r, f)
-	if in.Pid != 0 && !givesUp {
+	fs.judgeCopy(&r)
+	if in.Pid != 0 {
 		fs.between(r.inode, in.Pid)
 	}
 	f.record.Heard(in.Pid)
@@ -34,10 +34,7 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	if f.stores && f.record.MayHaveStores() && !r.asker().IsExecuting() && r.asker().MayBeIn(unix.SYS_CLOSE) {
 		err = f.record.TakeStores(r.ctx, 0, math.MaxInt64)
 	}
-	if f.record.Flush(); givesUp {
-		f.giveUpClose()
-		return r.endChange(f.DropLocks(r.ctx, in.LockOwner))
-	}
+	f.record.Flush()
 	err = cmp.Or(err, f.FlushFor(r.ctx, func() client.Closer { return r.closer(f) }), f.DropLocks(r.ctx, in.LockOwner))
 	fs.vouch(&r)
 	return r.endChange(err)

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,11 +15,13 @@ import (
 // But a process closes its files before it ends, and its thread then still shows the call in which it died. So:
 //
 //   - If a copy had more to come, and its program dies before it is seen to have outlived that, the file becomes incomplete.
-//   - The copy is dropped only if its thread is seen to have died in that very call, and the file is then released by its last writer.
+//   - The copy is dropped only if its thread is seen to have died in that very call, and no living process has the file open for writing.
 //     Whoever else shares the open file would go on from the offset that the kernel has moved, and a drop would fail every other writer.
+//
+// Either way that close publishes as any other does, so nothing of the task's lands after it has been reaped.
 
-// releasePatience is how long such a copy waits for that release. If it is kept, the file is incomplete all the same.
-const releasePatience = 2 * time.Second
+// verdictPatience is how long a publication waits for that close. If the copy is kept, the file is incomplete all the same.
+const verdictPatience = 2 * time.Second
 
 // An unendedCopy is a file's latest copy, as of a part that was not to be its last.
 type unendedCopy struct {
@@ -30,9 +31,7 @@ type unendedCopy struct {
 	serial          uint64
 	rest            schema.Span
 
-	marking sync.Once
-	// killed says that its thread has died in it. Shared says that a living process has closed the open file since.
-	killed, shared, dropped atomic.Bool
+	judging, judged, dropped atomic.Bool
 }
 
 // watchCopy prepares a part of a Stepwise call. End is where the kernel has said that the call ends, or 0.
@@ -55,7 +54,7 @@ func (fs *filesystem) watchCopy(r *request, f *openFile, call proc.Call, part *c
 	fs.unended.Store(r.inode, c)
 	returned, since := part.Call.Returned, sync.OnceValue(time.Now)
 	part.Call.Returned = func() bool {
-		return returned() && (!c.awaitsVerdict() || time.Since(since()) > releasePatience)
+		return returned() && (!c.awaitsVerdict() || !c.judging.Load() && time.Since(since()) > verdictPatience)
 	}
 	part.Call.Torn = func() bool {
 		if !thread.IsDying() {
@@ -65,40 +64,36 @@ func (fs *filesystem) watchCopy(r *request, f *openFile, call proc.Call, part *c
 	}
 }
 
-// awaitsVerdict reports whether a close or a release may still show that the copy is to be dropped.
+// awaitsVerdict reports whether a close may still show that the copy is to be dropped.
 func (c *unendedCopy) awaitsVerdict() bool {
-	return !c.shared.Load() && (c.killed.Load() || c.thread.IsDying() && !c.thread.HasEnded())
+	return !c.judged.Load() && c.thread.IsDying() && !c.thread.HasEnded()
 }
 
-// closesKilledCopy comes first in a FLUSH. It reports whether that must not wait for the publication, because only its answer brings the release.
-func (fs *filesystem) closesKilledCopy(r *request, closed *openFile) bool {
+// judgeCopy comes first in a FLUSH of any of the file's descriptors, since that ends the closer's call.
+func (fs *filesystem) judgeCopy(r *request) {
 	found, has := fs.unended.Load(r.inode)
 	if !has {
-		return false
+		return
 	}
 	c, closer := found.(*unendedCopy), r.asker()
-	f := c.file
-	switch isOwn := closer.Process() == c.process; {
-	case !closer.Thread.IsDying() && !closer.IsExecuting():
-		if closed == f {
-			c.shared.Store(true)
-		}
-		if isOwn && fs.countHasMoved(c.thread, c.serial) {
-			fs.unended.CompareAndDelete(f.Inode(), c)
-		}
-		return false
-	case !isOwn:
-		return false
-	case closer.Thread == c.thread && !fs.diedIn(closer, c):
-		fs.unended.CompareAndDelete(f.Inode(), c)
-		return false
+	if closer.Process() != c.process {
+		return
 	}
-	c.marking.Do(func() { f.LeaveIncomplete(c.rest) })
-	if closer.Thread != c.thread || !closer.IsIn(c.call) || !f.Continues(&client.Part{Offset: c.rest.From, Call: &client.Call{Thread: uint32(c.thread), Serial: c.serial}}) {
-		return false
+	if !closer.Thread.IsDying() && !closer.IsExecuting() {
+		if fs.countHasMoved(c.thread, c.serial) {
+			fs.unended.CompareAndDelete(r.inode, c)
+		}
+		return
 	}
-	c.killed.Store(true)
-	return !c.shared.Load() && f.IsOnlyWriter()
+	c.judging.Store(true)
+	defer c.judged.Store(true)
+	if !fs.unended.CompareAndDelete(r.inode, c) || closer.Thread == c.thread && !fs.diedIn(closer, c) {
+		return
+	}
+	c.file.LeaveIncomplete(c.rest)
+	if closer.Thread == c.thread && closer.IsIn(c.call) {
+		r.ctx.uncounted(func() { c.dropped.Store(fs.hasNoOtherWriter(c.file)) })
+	}
 }
 
 // diedIn is false only if the thread is seen to have left the copy. The kernel counts a call before it acts on the signal that ended that.
@@ -107,18 +102,15 @@ func (fs *filesystem) diedIn(closer *proc.Caller, c *unendedCopy) bool {
 	return (err != nil || count == c.serial+1) && closer.MayBeIn(c.call)
 }
 
-// giveUpClose is FlushFor for a process that is killed while it waits.
-func (f *openFile) giveUpClose() {
-	ctx, cancel := context.WithCancel(context.Background())
-	cancel()
-	_ = f.FlushFor(ctx, func() client.Closer { return client.GoesOn }) // nobody is left to hear
+// hasNoOtherWriter is for the open file of a dying process. One that /proc does not show, as in a ring or a socket, gets the error of the drop.
+func (fs *filesystem) hasNoOtherWriter(f *openFile) bool {
+	_, paged := f.record.IsRead()
+	return f.IsOnlyWriter() && !(f.stores && paged) && !proc.HasLivingWriter(proc.File{Device: fs.number, Inode: uint64(f.Inode())})
 }
 
-// releaseKilledCopy is for a RELEASE.
-func (fs *filesystem) releaseKilledCopy(f *openFile) {
-	found, _ := fs.unended.Load(f.Inode())
-	if c, _ := found.(*unendedCopy); c != nil && c.file == f && fs.unended.CompareAndDelete(f.Inode(), c) && c.killed.Load() {
-		c.dropped.Store(!c.shared.Load() && f.IsOnlyWriter())
-		fs.between(f.Inode(), uint32(c.thread))
+// forgetCopy is for a RELEASE.
+func (fs *filesystem) forgetCopy(f *openFile) {
+	if c, has := fs.unended.Load(f.Inode()); has && c.(*unendedCopy).file == f {
+		fs.unended.CompareAndDelete(f.Inode(), c)
 	}
 }

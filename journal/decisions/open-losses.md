@@ -40,6 +40,7 @@ Other work shared the machine, so the last column varies with its number of proc
 
 The first fix had guessed from lengths, and dropped finished copies. [The new one](../bugs/writes/bug-a-killed-copy-was-published-in-part.md) drops a copy only on the dying thread's own evidence, and uses the length only to decide whether to look.
 Our first form kept that record with the open file. It dropped nothing, because the task closed an inherited read-only descriptor first, and that ended the call. It is now kept by inode.
+Our second asked the kernel's release whether anybody shared the open file, and lost the task's earlier writes. A search of `/proc` during the close is less exact, but a holder that it misses only gets an error.
 
 ## What is still open
 

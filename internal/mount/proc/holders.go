@@ -119,6 +119,13 @@ func AnyoneHas(test func(Descriptor) bool) Answer {
 	return all
 }
 
+// HasLivingWriter reports whether another process that is not dying is seen to have the file open for writing.
+func HasLivingWriter(file File) bool {
+	return Yes == AnyoneHas(func(d Descriptor) bool {
+		return d.MayBeOf(file) && int(d.process) != os.Getpid() && d.Writes() && !d.holder.IsDying()
+	})
+}
+
 // IsOpen reports whether its holder still shows it as one of that file.
 func (d Descriptor) IsOpen() bool {
 	now, err := describe(d.holder, d.process, d.number)

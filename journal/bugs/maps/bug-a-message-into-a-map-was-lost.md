@@ -18,4 +18,5 @@ Any process may be that sender, and `/proc` shows no call of a thread that has a
 
 "Attempt: reclaim a map's pages at every recall" has the pages reclaimed once, and looks for a sender among all threads if some are left. It lost 0 messages of 60, against 58.
 A turn of a map between two nodes took 84 ms against 71, and 120 against 78 if two processes share it, on a busy machine. It can still miss a sender that is running just then.
-It was removed because it changes every recall of a map, and had been run with no other case. It is worth landing once the cases of maps, SQLite and LMDB have run with it.
+It was removed because it changes every recall of a map. Afterwards 26 cases of maps and SQLite held with it, and three of LMDB could not run on a machine without its Python module.
+It is worth landing once those, the tests on real mounts and the torture have run with it.

@@ -17,12 +17,15 @@ The length that the kernel announces for a `copy_file_range` would not be enough
 A thread that had returned shows another call, or none if it was computing (`mount/write_copies_killed.go`).
 
 - That close marks the file incomplete, where the copy had yet to write. So does the close by another thread of a dying process, for which nothing shows whether the copy had returned.
-- The close is answered at once, as if it had been given up, because only then does the kernel release the open file. If that release is the last writer's, the copy is dropped and no bystander can suffer.
+- The copy is dropped if `/proc` shows no living process that has the file open for writing. The close waits for the calls before it to be published.
 - A copy is watched only while it has more to come: by the length that the kernel announces, or for `sendfile` by the source's size while a step is in hand. So a source that grows no longer matters.
+
+**A first form lost finished writes.** It let the kernel's release say that no other process shared the open file. That comes only after the close, so it gave the close up at once, which pinned the whole draft to the file's version.
+A tester, a model, showed that another node's tile then cost the task its header, and failed a living parent, 12 times of 12 each (`killed-copy-keeps-the-calls-before-it`).
 
 **What is left.** With another writer, or without the copying thread's own close, the copy is published as far as it went. To drop it and fail nobody would leave a hole of zeros before the next line of a shared log, since the kernel has moved the offset.
 `killed-copy-is-whole-beside-another-writer` shows that, and fails. A task that is killed between two calls leaves a complete file, as one that uses `write` does.
 
-**Cost.** A close looks in one more table. A `sendfile` reads its source's size at its first and last steps.
+**Cost.** A close looks in one more table, and that of a killed copy searches every process's descriptors. A `sendfile` reads its source's size at its first and last steps.
 
 **Test.** `killed-copy-leaves-its-file-incomplete`, in which 6 of 6 files had replaced a good one. `killed-copy-is-whole`, `killed-copy-replaces-nothing-from-another-node` and the three cases above hold.
