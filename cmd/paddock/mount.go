@@ -21,7 +21,6 @@ import (
 	"github.com/paddockfs/paddock/internal/lease"
 	"github.com/paddockfs/paddock/internal/mount"
 	"github.com/paddockfs/paddock/internal/mount/mountpoint"
-	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -99,9 +98,6 @@ func (m *mounter) run(ctx context.Context, point string) (err error) {
 		return usagef("--memory must be at least %d MiB", minMountMemoryBytes>>20)
 	}
 	tuneMount(int64(m.memory))
-	if m.cacheDir == "" { // whose reads block
-		_ = proc.QuietenMonitor() // it only saves CPU
-	}
 	survive(syscall.SIGPIPE) // whatever reads the log may end first, as after a hangup
 	if m.mountpoint, err = filepath.Abs(point); err != nil {
 		return err

@@ -8,8 +8,6 @@ import (
 
 // OnDisposableThread runs work on a thread that ends with it. That is never the main one, which cannot end, and which /proc/self shows.
 func OnDisposableThread(work func() error) error {
-	expectBlocking(+1)
-	defer expectBlocking(-1)
 	done := make(chan error)
 	go func() {
 		runtime.LockOSThread()
