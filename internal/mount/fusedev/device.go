@@ -84,6 +84,8 @@ const (
 	largeBytes     = maxReadBytes + smallBytes
 	maxReadBytes   = 1 << 20
 	maxIdleWorkers = 16
+	// keptLarges spares a mount's reads the clearing and the page faults of new buffers after each collection.
+	keptLarges = 2
 )
 
 type large [largeBytes]byte
@@ -113,7 +115,7 @@ type Device struct {
 	minor    uint32                                           // of the kernel's protocol
 	judge    atomic.Pointer[func(*fuse.InHeader) fuse.Status] // see JudgeChanges
 
-	// keptLarges, which may be nil, holds spare buffers for good. The rest are in larges, until the collector takes them.
+	// keptLarges holds spare buffers for good. The rest are in larges, until the collector takes them.
 	keptLarges chan *large
 	larges     sync.Pool
 
@@ -147,7 +149,7 @@ func (r request) header() *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointe
 
 // Mount mounts fs, and returns once the kernel and it have agreed on a protocol. Calls wait until Serve.
 func Mount(point string, top Top, fs fuse.RawFileSystem, options *fuse.MountOptions) (*Device, error) {
-	d := new(Device)
+	d := &Device{keptLarges: make(chan *large, keptLarges)}
 	if err := d.start(fs, options); err != nil {
 		return nil, err
 	}
