@@ -97,7 +97,7 @@ Nothing in the block server was changed, since it bounds neither load.
 
 ## What stands in the way
 
-- **The floor of a request** is its read, its answer, its sleep and the scheduler between them: 1.7 ms for a file's 57 on the quiet machine, or 30 µs each. Sockets and TLS add 0.5 ms. So half of 6.9 ms leaves 1.2 for everything else, which takes 3.7.
+- **The floor of a request** is its read, its answer, its sleep and the scheduler between them: 1.7 ms for a file's 57 on the quiet machine, or 30 µs each. Sockets and TLS add 0.5 ms. So half of 6.9 ms leaves 1.3 for everything else, which takes 3.8.
 - **`/proc` is still 0.87 ms.** Removing its allocations took off only a twentieth. A look costs 28 µs, nearly all in the kernel, so only fewer looks would help.
 - **The survey of mount namespaces** takes 1% of a core by design, which is 3% of a farm's mount. Running it less often would widen the time in which a `mkdir` of a moved directory's old name gets `EINTR`, so we left it.
 - **The rate beside MooseFS is bound by commits.** At 2,005 files a second a writer's file took 50 ms, with a third of the machine idle. Its 3.5 commits took 32 of those as the servers timed them, the block write 3, and all else 15.
