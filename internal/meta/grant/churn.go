@@ -21,9 +21,11 @@ const (
 	ChurnTime = time.Minute
 )
 
+func mayChurn(k kv.Key) bool { return schema.TableOf(k) == schema.Subdirectories }
+
 // noteChurn is for a key that is about to be recalled. While a directory churns, any change of its subdirectories would have been a recall.
 func (l *ledger) noteChurn(k kv.Key) {
-	if schema.TableOf(k) != schema.Subdirectories {
+	if !mayChurn(k) {
 		return
 	}
 	if loan := l.loans[k]; l.churns(k) || loan != nil && (len(loan.holders) > 1 || loan.inherited) {

@@ -107,13 +107,12 @@ func (l *ledger) lend(ctx context.Context, r *FetchRequest) (lent lending, churn
 	if w == nil {
 		return nil, nil
 	}
-	l.changed.age(time.Now())
-	lent = lending{}
+	lent, changed := lending{}, l.changed.asOf(time.Now())
 	for _, wanted := range r.Keys {
 		switch k := kv.Key(wanted.Key); {
 		case l.isOwn(k) && l.churns(k):
 			churning = append(churning, wanted.Key)
-		case l.lendable(k) && (wanted.EvenIfNew || !l.changed.has(k)):
+		case (wanted.EvenIfNew || !changed.has(k)) && l.lendable(k):
 			l.hold(w, k, lent)
 		}
 	}
@@ -149,8 +148,9 @@ func (l *ledger) isOwn(k kv.Key) bool {
 	return len(k) >= 3 && len(k) <= maxKeyBytes && k.Partition() == l.partition && Cacheable(k)
 }
 
+// lendable should be the last thing asked of a key, since each change to that then takes the lock for a while.
 func (l *ledger) lendable(k kv.Key) bool {
-	if !l.isOwn(k) || l.changing[k] > 0 || l.holdings >= maxHoldings {
+	if !l.isOwn(k) || l.holdings >= maxHoldings || !l.gate.claim(k, k) {
 		return false
 	}
 	if loan := l.loans[k]; loan != nil {

@@ -77,6 +77,7 @@ func (g *Grantor) Lead(ctx context.Context, db kv.DB, p paddock.Partition) {
 			return
 		}
 	}
+	l.tidyGate()
 	g.mu.Lock()
 	if ctx.Err() == nil {
 		g.ledgers.Store(p, l)
@@ -87,6 +88,7 @@ func (g *Grantor) Lead(ctx context.Context, db kv.DB, p paddock.Partition) {
 
 	for l.pause() {
 		l.tidyHoldings()
+		l.tidyGate()
 		l.tidy()
 	}
 

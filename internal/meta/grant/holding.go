@@ -116,9 +116,11 @@ func (l *ledger) holdDir(ctx context.Context, r *HoldRequest) (*HoldReply, error
 // Each change to an entry counts as one to the ChangeTime key.
 func (l *ledger) beginHolding(ctx context.Context, r *HoldRequest) (*holding, lending) {
 	late := time.After(holdPatience)
+	l.gate.waiters.Add(1)
+	defer l.gate.waiters.Add(-1)
 	l.mu.Lock()
-	for slices.ContainsFunc(keysOfDir(r.Dir), func(k kv.Key) bool { return l.changing[k] > 0 }) {
-		left := l.left.next()
+	for keys := keysOfDir(r.Dir); !l.gate.claim(tokenOf(keys[0]), keys...); {
+		left := l.gate.left.next()
 		l.mu.Unlock()
 		select {
 		case <-left:
@@ -193,7 +195,7 @@ func (l *ledger) isOut(k kv.Key) bool {
 	return loan != nil && (loan.inherited || len(loan.holders) > 0)
 }
 
-// holdingsSpoiltBy notes the keys in the origin's Pass, if that has them pass. It needs the lock.
+// holdingsSpoiltBy notes the keys in the origin's Pass, if that has them pass. It needs the lock. No holding can come to cover a key that has entered.
 func (l *ledger) holdingsSpoiltBy(keys []kv.Key, origin uint64) (spoilt []kv.Key) {
 	pass := l.dirs.passes[origin]
 	for _, k := range keys {

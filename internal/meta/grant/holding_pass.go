@@ -106,7 +106,7 @@ func (p *Pass) cover() *api.News {
 	for _, k := range slices.Compact(p.changed) {
 		inode := InodeOf(k)
 		h := l.dirs.covers[inode].holding
-		if h == nil && p.dir != nil && l.dirs.byDir[p.dir.dir] == p.dir && l.changing[k] == 0 && len(p.dir.files) < MaxHeld && len(l.dirs.covers) < maxCovers {
+		if h == nil && p.dir != nil && l.dirs.byDir[p.dir.dir] == p.dir && len(p.dir.files) < MaxHeld && len(l.dirs.covers) < maxCovers && l.gate.claim(tokenOf(k), k) {
 			h, p.dir.files[inode] = p.dir, struct{}{}
 		}
 		if p.lets(h, inode) {

@@ -33,13 +33,14 @@ type ledger struct {
 	id        uint64 // tells this leader's recalls from another's
 	began     time.Time
 
+	// Changes use these without the lock.
+	gate    passages
+	changed changedKeys
+
 	mu       sync.Mutex
 	watches  map[WatchID]*watch
 	loans    map[kv.Key]*loan
-	holdings int            // the holders of all loans
-	changing map[kv.Key]int // keys that have passed the gate, or wait at it
-	left     event          // the gate
-	changed  changedKeys
+	holdings int        // the holders of all loans
 	restless recentKeys // see distrust
 	churn    recentKeys // see churn.go
 	dirs     holdings
@@ -67,7 +68,7 @@ type loan struct {
 
 func newLedger(ctx context.Context, db kv.DB, p paddock.Partition, window time.Duration) *ledger {
 	return &ledger{ctx: ctx, db: db, partition: p, window: window, id: uint64(time.Now().UnixNano()), began: time.Now(),
-		watches: map[WatchID]*watch{}, loans: map[kv.Key]*loan{}, changing: map[kv.Key]int{}, returned: map[kv.Key]struct{}{}, dirs: newHoldings()}
+		watches: map[WatchID]*watch{}, loans: map[kv.Key]*loan{}, gate: passages{changing: map[kv.Key]int{}}, returned: map[kv.Key]struct{}{}, dirs: newHoldings()}
 }
 
 func (l *ledger) pause() bool { return wait.For(l.ctx, tidyPeriod) }

@@ -12,19 +12,25 @@ import (
 
 // enter stops new grants of the keys until leave. It recalls those that are out, and at the same time the holdings that they are in.
 func (l *ledger) enter(ctx context.Context, keys []kv.Key, origin uint64) (leave func(), err error) {
-	entered, owed := l.recall(keys, origin)
-	leave = func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		for _, k := range entered {
-			if n := l.changing[k]; n > 1 {
-				l.changing[k] = n - 1
-			} else {
-				delete(l.changing, k)
-			}
-		}
-		l.left.fire()
+	l.changed.add(time.Now(), keys)
+	own := l.gate.push(&passage{keys: keys})
+	leave = func() { l.leave(own) }
+	isPlain := origin == 0 && !slices.ContainsFunc(keys, mayChurn) // a Pass, and churn, must hear even of keys that nobody holds
+	if isPlain && !l.gate.mayBeOut(keys) {
+		return leave, nil
 	}
+	l.mu.Lock()
+	if origin != Unseen {
+		if spoilt := l.holdingsSpoiltBy(keys, origin); len(spoilt) > 0 {
+			holdings := l.gate.push(&passage{keys: spoilt})
+			keys, leave = slices.Concat(keys, spoilt), func() { l.leave(own); l.leave(holdings) }
+		}
+	}
+	owed := l.recall(keys)
+	if owed == nil && isPlain {
+		l.gate.misled++
+	}
+	l.mu.Unlock()
 	if owed == nil {
 		return leave, nil
 	}
@@ -34,23 +40,13 @@ func (l *ledger) enter(ctx context.Context, keys []kv.Key, origin uint64) (leave
 			return nil, err
 		}
 	}
-	l.settle(entered)
+	l.settle(keys)
 	return leave, nil
 }
 
-// recall tells every possible holder of the keys, and returns how far each must get. No holding can come to cover a key that has entered.
-// Every change comes through here, so one that recalls nothing holds the lock only for a few look-ups in small tables.
-func (l *ledger) recall(keys []kv.Key, origin uint64) (entered []kv.Key, owed map[*watch]uint64) {
-	now := time.Now()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if entered = keys; origin != Unseen {
-		entered = append(slices.Clip(keys), l.holdingsSpoiltBy(keys, origin)...)
-	}
-	l.changed.age(now)
-	for _, k := range entered {
-		l.changing[k]++
-		l.changed.add(k)
+// recall tells every possible holder of the keys, and returns how far each must get. It needs the lock.
+func (l *ledger) recall(keys []kv.Key) (owed map[*watch]uint64) {
+	for _, k := range keys {
 		l.noteChurn(k)
 		loan := l.loans[k]
 		if loan == nil {
@@ -75,7 +71,7 @@ func (l *ledger) recall(keys []kv.Key, origin uint64) (entered []kv.Key, owed ma
 			}
 		}
 	}
-	return entered, owed
+	return owed
 }
 
 // await returns once the watch has confirmed that many recalls, or is over.

@@ -1,6 +1,7 @@
 package grant
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/paddockfs/paddock/internal/kv"
@@ -15,29 +16,37 @@ const (
 )
 
 // changedKeys has those of between one and two settleTimes. It may also claim a few others, which only puts off their grants.
-type changedKeys struct {
+type changedKeys struct{ latest atomic.Pointer[generations] }
+
+// generations has, in young, the keys that have changed within a settleTime of since.
+type generations struct {
 	young, old kv.Filter
 	since      time.Time
 }
 
-func (c *changedKeys) age(now time.Time) {
-	switch age := now.Sub(c.since); {
-	case age > 2*settleTime:
-		*c = changedKeys{since: now}
-	case age > settleTime:
-		clear(c.old)
-		c.young, c.old, c.since = c.old, c.young, now
+// asOf leaves out what is too old.
+func (c *changedKeys) asOf(now time.Time) generations {
+	switch g := c.latest.Load(); {
+	case g == nil || now.Sub(g.since) > 2*settleTime:
+		return generations{}
+	case now.Sub(g.since) > settleTime:
+		return generations{old: g.young}
+	default:
+		return *g
 	}
 }
 
-func (c *changedKeys) add(k kv.Key) {
-	if c.young == nil {
-		c.young = kv.NewFilter(changesPerSettleTime)
+func (c *changedKeys) add(now time.Time, keys []kv.Key) {
+	g := c.latest.Load()
+	for ; g == nil || now.Sub(g.since) > settleTime; g = c.latest.Load() {
+		c.latest.CompareAndSwap(g, &generations{kv.NewFilter(changesPerSettleTime), c.asOf(now).old, now})
 	}
-	c.young.Add(k)
+	for _, k := range keys {
+		g.young.Add(k)
+	}
 }
 
-func (c *changedKeys) has(k kv.Key) bool { return c.young.MayHave(k) || c.old.MayHave(k) }
+func (g generations) has(k kv.Key) bool { return g.young.MayHave(k) || g.old.MayHave(k) }
 
 // recentKeys counts keys for between one and two periods.
 type recentKeys struct {

@@ -79,10 +79,9 @@ func (l *ledger) isStill(dir paddock.Inode) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	l.changed.age(now)
 	l.restless.age(now, restlessTime)
 	k := schema.ChangeTimeKey(dir)
-	return now.Sub(l.began) > settleTime && !l.changed.has(k) && !l.restless.has(k) && !l.churns(k)
+	return now.Sub(l.began) > settleTime && !l.changed.asOf(now).has(k) && !l.restless.has(k) && !l.churns(k)
 }
 
 // A survey is the keys that a request is for.
@@ -156,8 +155,9 @@ func (l *ledger) shelve(ctx context.Context, r *ShelfRequest, found survey) lend
 
 // put puts on the shelf those keys that are fit to be cached. A file with names in two directories stays on the shelf of the first.
 func (l *ledger) put(s *shelf, keys []kv.Key, lent lending) {
+	changed := l.changed.asOf(time.Now())
 	for _, k := range keys {
-		if !l.lendable(k) || l.changed.has(k) {
+		if changed.has(k) || !l.lendable(k) {
 			continue
 		}
 		if loan := l.loanOf(k); loan.on == nil || loan.on == s {
