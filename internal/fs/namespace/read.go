@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"fmt"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -165,10 +166,16 @@ func (c *Call) List(r *api.ListRequest) (*api.ListReply, error) {
 	if len(r.After) > MaxNameBytes {
 		return nil, syscall.EINVAL
 	}
-	rows := schema.Scan[schema.Entry](c.Tx, schema.Entries.Of(dir.id).After(schema.EntryKey(dir.id, r.After)), entriesPerReply)
+	// A busy leader lists millions of names a second, so these are decoded straight into the reply.
+	rows := c.Tx.Scan(schema.Entries.Of(dir.id).After(schema.EntryKey(dir.id, r.After)), entriesPerReply)
 	reply := &api.ListReply{Entries: make([]api.Listed, len(rows)), More: len(rows) == entriesPerReply, Parent: dir.parent()}
+	entry := new(schema.Entry)
 	for i, row := range rows {
-		reply.Entries[i] = api.Listed{Name: schema.Name(row.Key), Inode: row.Record.Inode, Type: row.Record.Type}
+		*entry = schema.Entry{}
+		if err := schema.Decode(row.Value, entry); err != nil {
+			return nil, fmt.Errorf("key %q: %w", row.Key, err)
+		}
+		reply.Entries[i] = api.Listed{Name: schema.Name(row.Key), Inode: entry.Inode, Type: entry.Type}
 	}
 	return reply, nil
 }
