@@ -350,3 +350,54 @@ func TestNewLeaderRecallsAKeyFromItsHoldersAndWhileTheyAreFewFromNobodyElse(t *t
 		}
 	}
 }
+
+// replaceAcrossElections tries the change under one leader after another, each of which lasts a quarter of a window.
+func (f *farm) replaceAcrossElections(most int) (elections int) {
+	for ; elections < most; elections++ {
+		f.elect()
+		ctx, cancel := context.WithTimeout(f.Context(), window/4)
+		err := f.store.Update(ctx, 0, func(tx kv.Tx) error { tx.Put(input, []byte("new")); return nil })
+		if cancel(); err == nil {
+			break
+		}
+	}
+	return elections
+}
+
+func (f *farm) raiseLevel() {
+	if err := f.store.Update(f.Context(), 0, func(tx kv.Tx) error { schema.RaiseLevel(tx, 1, paddock.Level); return nil }); err != nil {
+		f.Fatal(err)
+	}
+}
+
+func TestLeadersThatEachLastLessThanAWindowOutwaitADeadHolderTogether(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		f.raiseLevel()
+		c := f.mount("a")
+		defer f.net.Isolate("a")()
+		if elections := f.replaceAcrossElections(20); elections < 3 || elections > 6 {
+			f.Errorf("the change waited through %d leaders", elections)
+		}
+		if value, hit := cached(c); hit {
+			f.Errorf("%q is still cached after the change", value)
+		}
+	})
+}
+
+func TestAHolderThatIsHeardAgainIsOwedAWholeWindow(t *testing.T) {
+	onFarm(t, func(f *farm) {
+		f.raiseLevel()
+		c := f.mount("a")
+		c.Want(output, true)
+		time.Sleep(time.Second)
+		mend := f.net.Isolate("a")
+		f.replaceAcrossElections(1)
+		mend()
+		time.Sleep(2 * window)
+		defer f.net.Isolate("a")()
+		f.elect()
+		if took := f.put(output, "new"); took < window {
+			f.Errorf("the change waited for only %v", took)
+		}
+	})
+}

@@ -28,7 +28,7 @@
 //	s epoch            Standing  the epoch's fence and seal, as installed here
 //	r epoch slot       Receipt   the answer to the slot's latest call
 //	g key              mark      some mount may have the key cached
-//	w watch            name      the credential of a mount that caches from this partition
+//	w watch            name      the credential of a mount that caches from this partition, and perhaps how long it has been silent
 //	c name             counter   see Counter
 //	f                  SnapshotHead
 //	N number           Snapshot  one that is listed

@@ -86,6 +86,9 @@ func (g *Grantor) Lead(ctx context.Context, db kv.DB, p paddock.Partition) {
 	}
 	g.mu.Unlock()
 
+	var duties sync.WaitGroup
+	defer duties.Wait()
+	duties.Go(l.storeSilences)
 	for l.pause() {
 		l.tidyHoldings()
 		l.tidyGate()

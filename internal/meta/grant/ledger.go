@@ -33,6 +33,8 @@ type ledger struct {
 	id        uint64 // tells this leader's recalls from another's
 	began     time.Time
 
+	// awaitsSilent rings when a change begins to wait for a silent watch.
+	awaitsSilent wait.Bell
 	// Changes use these without the lock.
 	gate    passages
 	changed changedKeys
@@ -67,7 +69,7 @@ type loan struct {
 }
 
 func newLedger(ctx context.Context, db kv.DB, p paddock.Partition, window time.Duration) *ledger {
-	return &ledger{ctx: ctx, db: db, partition: p, window: window, id: uint64(time.Now().UnixNano()), began: time.Now(),
+	return &ledger{ctx: ctx, db: db, partition: p, window: window, id: uint64(time.Now().UnixNano()), began: time.Now(), awaitsSilent: wait.NewBell(),
 		watches: map[WatchID]*watch{}, loans: map[kv.Key]*loan{}, gate: passages{changing: map[kv.Key]int{}}, returned: map[kv.Key]struct{}{}, dirs: newHoldings()}
 }
 
@@ -79,8 +81,9 @@ func (l *ledger) pause() bool { return wait.For(l.ctx, tidyPeriod) }
 func (l *ledger) inherit() error {
 	err := l.eachMark(schema.WatchMarks, func(mark kv.Pair) {
 		id := schema.Number[WatchID](mark.Key, 0)
-		l.watches[id] = newWatch(id, string(mark.Value), time.Now().Add(maxWindow))
-		l.watches[id].inherited = true
+		holder, silence := parseWatchMark(mark.Value)
+		w := newWatch(id, holder, time.Now().Add(maxWindow-silence))
+		l.watches[id], w.inherited, w.hasSilence = w, true, silence > 0
 	})
 	if err != nil {
 		return err

@@ -80,6 +80,9 @@ func (l *ledger) await(ctx context.Context, w *watch, recalls uint64) error {
 		l.mu.Lock()
 		done := w.done >= recalls || !l.stands(w, time.Now())
 		progress, closes := w.progress.next(), w.closes
+		if !done && w.isSilent() {
+			l.awaitsSilent.Ring()
+		}
 		l.mu.Unlock()
 		if done {
 			return nil

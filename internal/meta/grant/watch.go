@@ -29,7 +29,9 @@ type watch struct {
 	heard     time.Time // when this leader last had a poll
 	inherited bool
 	over      bool
-	held      map[kv.Key]struct{}
+	// hasSilence says that its mark may. See silence.go.
+	hasSilence bool
+	held       map[kv.Key]struct{}
 
 	// pending has the recalls after the first done. The first sent have been in a reply.
 	pending    []kv.Key
@@ -116,6 +118,9 @@ func (l *ledger) poll(ctx context.Context, r *PollRequest, release <-chan struct
 	if r.Stage == End {
 		return &PollReply{Lapsed: true}, l.finish(ctx, r.Watch)
 	}
+	if err := l.hear(ctx, r.Watch); err != nil {
+		return nil, err
+	}
 	if quiet := l.acknowledge(ctx, r); quiet != nil {
 		select {
 		case <-quiet:
@@ -162,7 +167,7 @@ func (l *ledger) finish(ctx context.Context, id WatchID) error {
 	l.mu.Unlock()
 	holder, mark := wire.PeerOf(ctx).Name, schema.WatchMarkKey(l.partition, uint64(id))
 	return l.db.Update(l.ctx, l.partition, func(tx kv.Tx) error {
-		if string(tx.Get(mark)) == holder {
+		if marked, _ := parseWatchMark(tx.Get(mark)); marked == holder {
 			tx.Delete(mark)
 		}
 		return nil
@@ -178,7 +183,7 @@ func (l *ledger) acknowledge(ctx context.Context, r *PollRequest) (quiet <-chan 
 	if w == nil {
 		return nil
 	}
-	if w.heard = time.Now(); r.Stage == Begin {
+	if r.Stage == Begin {
 		return nil
 	}
 	for _, k := range r.Unwanted {
