@@ -43,7 +43,27 @@ Together they took a commit from 235, 218 and 218 µs to 214, 211 and 213. The r
 Freeing may now have 16 transactions under way, and not 4. At 128 files each, four could not keep up with 10,000 deletes a second once a commit took 50 ms.
 It freed 91, 103 and 96% as many files as were made before, and 103, 106 and 110% after. Figures over 100 are the warm-up's backlog.
 
-GATE
+## A gate without a lock
+
+We first chose to keep the ledger's one mutex and shorten what it guards, since that needed no new protocol. That was not enough. On separate machines it became 67% of the leader's waits for mutexes:
+the changes of one commit all leave the gate at once, and each that is parked goes to the back of a run queue.
+
+Now a change pushes itself on a stack and looks at a filter of what is lent, and a grant adds its key to the filter and takes in the stack (`meta/grant/passage.go`).
+Shards were rejected, since every change in the busy directory has the same key. So was a table of counts by hash, since its collisions would refuse grants at random.
+
+| The same load, three runs in turn | Before | After |
+|---|---|---|
+| Waits for the ledger's mutex, in seconds of all goroutines in 8 s | 40, 154, 72 | 0, 0, 0 |
+| The gate's share of the processor, % | 2.9, 3.2, 3.3 | 1.3, 1.4, 1.5 |
+| A listing's share, without the store's copy of the rows, % | 4.5, 5.4, 4.6 | 4.0, 3.8, 4.6 |
+| A commit's reply, ms | 2.3, 2.5, 2.5 | 1.8, 2.1, 1.9 |
+| A commit's processor time, µs | 209, 199, 207 | 191, 202, 193 |
+| Commits a second | 31,124, 34,495, 32,960 | 34,679, 33,149, 34,551 |
+| Stolen, s | 11, 0, 7 | 1, 6, 0 |
+
+The later build also decodes a listing straight into its reply, which is the third row. The two quietest runs have the same rate, so the gain to believe is 3% of the processor and 0.6 ms of a commit. It has not been timed on separate machines.
+
+That build also handed the reclaimer its keys through a channel, to spare the backlog's mutex. The waits there were 3.9, 4.6 and 1.7 s before and 4.2, 1.1 and 8.7 after, so we dropped it.
 
 ## `SetIntent`
 
