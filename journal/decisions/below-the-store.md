@@ -3,7 +3,7 @@
 One leader on 8 cores had to make 35,000 commits a second, and 30,000 on a schedule within twice a lone commit's time. The main job on one machine waits for commits too.
 This is the part of that work in Raft, its log, the applier and Pebble.
 
-**Three changes take about 35 µs of processor time off a busy leader's commit. Nothing that was kept makes a commit wait less for the disk.** Flat out and without listings, the leader made 33,000 to 40,600 commits a second, with the store's changes of the same day.
+**Three changes take 10 to 20 µs of processor time off a busy leader's commit, of about 200. Nothing that was kept makes a commit wait less for the disk.** Flat out and without listings, the leader made 33,000 to 40,600 commits a second, with the store's changes of the same day.
 **The aim on a schedule is missed on disk:** 25,000 a second took 8.4 to 17.7 ms, where a lone commit took 3.8. With the data in memory they took 4.4. We did not run 30,000.
 
 ## How it was measured
@@ -12,7 +12,9 @@ This is the part of that work in Raft, its log, the applier and Pebble.
 - **Profiles** of the same load on four shared cores, at about 4,500 commits a second. They vary by a tenth.
 - **Times at each hop,** from a patched build on a quiet machine of 32 cores. All the servers share its one disk.
 
-The three changes were not timed by themselves on the quiet machine.
+The three changes were not timed by themselves on the quiet machine. On the four shared cores they were switched off and on in turn, once the store's own changes were in.
+Point reads and the applier together took 37, 24 and 34 µs a commit without them, and 16, 14 and 15 with. That is less than the rows below add up to, since the store now reads less, and at that rate a batch ends by time.
+**The rate of commits showed no gain there.** It varied by a third, and the load and the followers had the same four cores.
 
 ## What was kept
 
@@ -51,7 +53,7 @@ The loaded rows of one leader on disk are the better of two runs. The other took
 A commit is a round trip and about three syncs: the rest of one at the leader, the rest of one at a follower, and a whole one, at the third of four followers.
 
 **The main job has no two syncs in series that could be side by side.** The leader sends before it syncs, the note syncs beside the log, and no file grows. It waits for the same three, at the slower of two followers, and for the kernel at each hand-over.
-That is why a commit takes 4.5 ms even in memory. Taking the disk away altogether gained 7% more files, so that bounds what any better log could gain there.
+That is why a commit takes 4.5 ms even in memory. In one run, taking the disk away altogether made only about 7% more files.
 
 | The main job, in turn | Files/s | A commit, ms |
 |---|---|---|
@@ -64,7 +66,8 @@ That is why a commit takes 4.5 ms even in memory. Taking the disk away altogethe
 | Each sync waits up to 1 ms for the peers' envelopes | 2,618 | 6.5 |
 | No note, which would break a promise | 2,755 | 5.8 |
 
-So **priority now gains 7 to 9%,** where [it cost 8 to 15%](commit-stages.md) while the mounts filled the machine. It gains nothing where servers have machines of their own.
+So **priority now gains 7 to 9%,** where [it cost 8 to 15%](commit-stages.md) while the mounts filled the machine. It cannot gain where servers have machines of their own.
+It was set from a script, and servers do not yet take it: `compare/run` holds MooseFS at the usual priority, and the tests on real mounts have not run with it.
 
 ## What lost
 
