@@ -54,11 +54,13 @@ func TestAFileHandleIsGoodOnAnotherMountUntilItsFileIsRemoved(t *testing.T) {
 func TestBothHandlesOfTheTopDirectoryAreGoodOnAnotherMount(t *testing.T) {
 	t.Parallel()
 	c := smallCluster(t)
-	shell(t, `cd "$1"; mkdir -p show/shot .top; printf pixels >show/shot/1; printf mine >.top/1`, c.Mount(1))
+	shell(t, `cd "$1"; mkdir -p show/{shot,scratch} .paddock-top; printf pixels >show/shot/1; printf mine >.paddock-top/1`, c.Mount(1))
 	present, _, err := unix.NameToHandleAt(unix.AT_FDCWD, c.Mount(1), 0)
 	must(t, err)
 	earlier := unix.NewFileHandle(present.Type(), []byte{0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0})
 
+	must(t, unix.Mount("scratch", c.Mount(2, "show/scratch"), "tmpfs", 0, ""))
+	defer unix.Unmount(c.Mount(2, "show/scratch"), unix.MNT_DETACH)
 	root, shot := open(t, c.Mount(2), ".", os.O_RDONLY), open(t, c.Mount(2), "show/shot", unix.O_PATH)
 	for name, handle := range map[string]unix.FileHandle{"present": present, "earlier": earlier} {
 		fd, err := unix.OpenByHandleAt(int(root.Fd()), handle, unix.O_RDONLY|unix.O_CLOEXEC)
@@ -69,13 +71,13 @@ func TestBothHandlesOfTheTopDirectoryAreGoodOnAnotherMount(t *testing.T) {
 		put(t, top, name, []byte(name))
 		expectContent(t, c.Mount(1), name, []byte(name))
 		expectContent(t, c.Mount(2), name, []byte(name))
-		shell(t, `ls "$1/" | grep -qx show; ls "$1/.snapshots"; ls "$1/.top" || true`, fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), fd))
+		shell(t, `ls "$1/" | grep -qx show; ls "$1/.snapshots"; ls "$1/.paddock-top" || true`, fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), fd))
 	}
-	expectContent(t, c.Mount(2), ".top/1", []byte("mine"))
 	if path, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", shot.Fd())); path != c.Mount(2, "show/shot") {
 		t.Errorf("a directory that was held meanwhile is at %s", path)
 	}
-	if shown := shell(t, `findmnt -no FSROOT "$1"`, c.Mount(2)); shown != "/.top" {
+	expectContent(t, c.Mount(2), ".paddock-top/1", []byte("mine"))
+	if shown := shell(t, `findmnt -no FSROOT "$1"`, c.Mount(2)); shown != "/.paddock-top" {
 		t.Errorf("the table of mounts shows %s", shown)
 	}
 }

@@ -38,15 +38,18 @@ func (fs *filesystem) fillMoved(r *request, had dentry.Alias, source, now dentry
 	switch {
 	case source.Inode == now.Inode && !fs.nodes.LatestOf(now.Inode).Roams:
 		out.NodeId = fs.nodes.FoundAnew(found, now.At) // a rename whose target got the node of its source would succeed unasked
-		fs.acls.modes.note(out.NodeId, found, 1)
-		fillAttr(&out.Attr, found)
-		return true
 	case had.Inode == now.Inode && fs.nodes.WasRenamed(had):
 		had.Attr = *found // the name was true when it was checked, but the node must not be brought back to it
 		return fs.echo(had, out) == nil
+	case fs.nodes.IsOutside(now.At.Parent):
+		out.NodeId = fs.nodes.FoundOutside(found, now.At)
+	default:
+		fs.followMove(r, now)
+		return false
 	}
-	fs.followMove(r, now)
-	return false
+	fs.acls.modes.note(out.NodeId, found, 1)
+	fillAttr(&out.Attr, found)
+	return true
 }
 
 // followMove readies the node, if any, that the kernel has for the directory in another place.

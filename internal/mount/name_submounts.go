@@ -144,7 +144,7 @@ func (fs *filesystem) spareBearers(r *request, at dentry.Place, had dentry.Alias
 	if had.Inode != found && had.ID != 0 {
 		failure = fs.spareMissing(r, at, had, err)
 	}
-	if had.Inode != found && failure == nil {
+	if had.Inode != found && failure == nil && !fs.nodes.IsOutside(at.Parent) {
 		failure = fs.spareFound(r, at, found)
 	}
 	if had.ID == 0 && failure == nil {
