@@ -19,11 +19,16 @@ import (
 // notesDirs are where a mount leaves notes for the next at its place. The first that can be used is.
 var notesDirs = []string{"/run/paddock-locks", "/tmp/paddock-locks.0"}
 
-// NotesDir returns a directory that only root can change, or nothing, and whether it had to be made.
+// made has those that this process has had to make.
+var made sync.Map
+
+// NotesDir returns a directory that only root can change, or nothing, and whether this process had to make it, in this call or an earlier one.
 func NotesDir() (_ string, isNew bool) {
 	for _, dir := range notesDirs {
-		isNew = os.Mkdir(dir, 0o700) == nil // what counts is what is there afterwards
-		if isOurs(dir) {
+		if os.Mkdir(dir, 0o700) == nil { // what counts is what is there afterwards
+			made.Store(dir, nil)
+		}
+		if _, isNew = made.Load(dir); isOurs(dir) {
 			return dir, isNew
 		}
 	}

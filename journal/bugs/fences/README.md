@@ -56,6 +56,7 @@
 - [A held mount ran a program that another node was writing](a-held-mount-ran-a-half-written-program.md)
 - [An automatic restart lifted the hold of a fenced node](a-restart-lifted-the-hold.md)
 - [A fence did the dead node's bookkeeping first](bug-a-fence-did-the-dead-nodes-bookkeeping-first.md)
+- [A mount in a new container suspected no lost lock](bug-a-new-container-suspected-no-lost-lock.md)
 
 ## Attempts that failed
 
