@@ -41,7 +41,7 @@ The kernel makes the inode of a FUSE root before `INIT` says that there are ACLs
 [We had put a hidden root aside](leased-names.md#acls), since the table of mounts then shows a bind mount. It costs three things:
 
 - `mount -a` does not know the mount for its line of fstab, and runs the helper again. The helper does the skipping, if its parent has that flag.
-- The top's file handle changes. An NFS client keeps the old one, so FUSE's root stays a second node of the same directory. A mount of the last release refuses the new one.
+- The top's file handle changes. An NFS client keeps the old one, so FUSE's root stays a second node of the same directory. The kernel refuses `..` below it, [which is open](../bugs/mounts/bug-an-old-handle-moved-a-directory-out-of-the-top.md). A mount of the last release refuses the new handle.
 - Before Linux 6.15 nothing can be bound from a mount that is attached nowhere, so one thread takes a mount namespace for a moment.
 
 | Other ways | Why not |
