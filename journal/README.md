@@ -5,7 +5,7 @@ Each decision has one file, with the problem, the options and their numbers, the
 
 | Subject | Decisions |
 |---|---|
-| The metadata store | [Our own store, and not etcd](decisions/store.md), [transactions](decisions/transactions.md), [partitions](decisions/partitions.md), [where a commit's time goes](decisions/commits.md), [its stages, and the scheduler](decisions/commit-stages.md), [data with its publication](decisions/data-with-publication.md), [rounds, and a commit in one trip](decisions/rounds.md), [batching changes](decisions/admission.md), [overload](decisions/overload.md), [fair admission, slow servers and hedges](decisions/fair-admission.md), [fixed sets](decisions/fixed-sets.md), [power cuts and full disks on a farm](decisions/after-a-power-cut.md), [many mounts](decisions/many-mounts.md) |
+| The metadata store | [Our own store, and not etcd](decisions/store.md), [transactions](decisions/transactions.md), [partitions](decisions/partitions.md), [where a commit's time goes](decisions/commits.md), [its stages, and the scheduler](decisions/commit-stages.md), [data with its publication](decisions/data-with-publication.md), [rounds, and a commit in one trip](decisions/rounds.md), [batching changes](decisions/admission.md), [overload](decisions/overload.md), [fair admission, slow servers and hedges](decisions/fair-admission.md), [fixed sets](decisions/fixed-sets.md), [power cuts and full disks on a farm](decisions/after-a-power-cut.md), [many mounts](decisions/many-mounts.md), [reads without the mutex](decisions/reads-without-the-mutex.md), [a commit below the store](decisions/below-the-store.md), [queues and processors](decisions/queues-and-processors.md), [what a file asks of its leader](decisions/what-a-file-asks-of-its-leader.md) |
 | Old disks and backups | [How a server learns that its disk is old](decisions/amnesia.md), [formatting, restoring and migrating](decisions/founding-and-restoring.md), [backups of a running farm](decisions/backup.md), [bare mount points and last-second snapshots](decisions/first-disks-and-last-seconds.md), [the five that were still believed](decisions/old-disks-each-with-its-end.md) |
 | Fences | [Fences and seals](decisions/fencing.md), [ordering fences and rejoins](decisions/fence-numbers.md), [locks](decisions/locks.md), [marking the files that are being written](decisions/write-intent.md), [what a refused move bars](decisions/what-a-refused-move-bars.md), [calls across a fence](decisions/calls-across-a-fence.md), [listing a dead node's files after its fence](decisions/listing-after-the-fence.md) |
 | Access | [Why the servers check permissions](decisions/permissions.md), [ACLs](decisions/acls.md), [credentials](decisions/credentials.md), [forgotten revocations](decisions/forgotten-revocations.md), [the library for calls](decisions/rpc.md) |
@@ -17,8 +17,8 @@ Each decision has one file, with the problem, the options and their numbers, the
 | Pages and maps | [Delegations](decisions/delegations.md), [one record for each file](decisions/one-record-for-each-file.md), [older kernels](decisions/older-kernels.md), [direct reads into a map](decisions/pages-that-leave-unasked.md), [why a node's death can fail a map's other users](decisions/deaths-that-a-map-must-hear-of.md) |
 | Callers | [Why every mount needs root](decisions/root-mounts.md), [PID namespaces](decisions/callers.md), [calls that cannot be read](decisions/untraced-callers.md), [finding the end of a `write`](decisions/write-atomicity.md), [calls that come in parts](decisions/calls-in-parts.md), [what a kill leaves behind](decisions/killed-writes.md), [one record of the caller](decisions/caller-record.md), [one state for every read](decisions/one-state-for-every-read.md), [a guard for stopped mounts](decisions/guard.md), [inputs in the page cache](decisions/inputs-in-the-page-cache.md), [cost that follows the bytes](decisions/cost-follows-the-bytes.md), [a cache on the node's disk](decisions/disk-cache.md), [signals and early renames](decisions/ordinary-programs.md), [what the kernel decides alone](decisions/what-the-kernel-decides.md), [what was put down to others](decisions/what-was-put-down-to-others.md) |
 | Names | [Look-ups](decisions/look-ups.md), [file handles and listings](decisions/handles-and-listings.md), [bind mounts and hard links](decisions/link-serials.md) |
-| Speed | [The baseline](decisions/baseline.md), [the bottleneck as it moved](decisions/speed.md), [a file's cost in the kernel](decisions/mount.md), [a call's cost](decisions/cpu-per-call.md), [the load](decisions/farm-load.md), [the main job](decisions/main-job.md), [the account of one file](decisions/account-of-a-file.md), [other filesystems](decisions/results-of-format-1.md), [separate machines](decisions/scale.md) |
-| Testing | [The checks in two lanes](decisions/checks.md), [one load and one judge](decisions/judges.md), [faults on real processes](decisions/torture.md), [known losses](decisions/losses.md), [suspected losses](decisions/suspected-losses.md) |
+| Speed | [The baseline](decisions/baseline.md), [the bottleneck as it moved](decisions/speed.md), [a file's cost in the kernel](decisions/mount.md), [a call's cost](decisions/cpu-per-call.md), [the load](decisions/farm-load.md), [the main job](decisions/main-job.md), [the account of one file](decisions/account-of-a-file.md), [other filesystems](decisions/results-of-format-1.md), [separate machines](decisions/scale.md), [the requests of a file](decisions/requests-of-a-file.md), [what a request costs](decisions/cost-of-a-request.md), [one busy leader](runs/busy-leader.md) |
+| Testing | [The checks in two lanes](decisions/checks.md), [one load and one judge](decisions/judges.md), [faults on real processes](decisions/torture.md), [known losses](decisions/losses.md), [suspected losses](decisions/suspected-losses.md), [the losses that stayed open](decisions/open-losses.md) |
 
 ## Records
 

@@ -27,6 +27,9 @@ The difference is within the range of `b081fdbd`. The runs from which little tim
 | [Rollbacks](bugs/store/bug-a-rollback-was-believed-after-one-answer.md) | After a power cut a fixed set waits for most of another. A restarted server is heard about 0.1 s later. |
 | [Health](bugs/store/bug-health-was-one-bit.md) | About one ping a second for each pair of metadata servers. |
 | Repairs | `status` reads one key in each partition. An emptied block server is not drained while a partition is down. The repair after a salvage takes a transaction for each directory. |
+| [The losses that stayed open](decisions/open-losses.md) | Each renewal and hail polls `/dev/fuse` once. A census waits for a report of a loss that is on its way, and for up to 8 s while a mount ends. A `sendfile` reads its source's size at its first and last steps. |
+| [A dead mount's watch](bugs/store/bug-elections-prolong-a-dead-mounts-watch.md) | After an election, a mount that a change has awaited for 250 ms pays one commit before its watch is extended. |
+| The speed work | A leader's listed directories take up to a sixteenth of `--memory`, and its table of recent writes 3.6%. Each partition that it leads takes up to 384 KiB of filters, and a scan of four small tables as the term begins. A busy server runs two more threads than it has cores, which was not tried under a CPU quota. A mount keeps two buffers of 1 MiB. |
 | [Exact copies](bugs/blocks/bug-an-exact-copy-on-a-bare-mount-point-was-trusted.md) | Data that was copied on purpose to the directory beneath its mount point stands in until it is moved. |
 | [The off-site copy](bugs/backup/bug-the-off-site-copy-succeeded-with-files-missing.md) | The target syncs each file. |
 

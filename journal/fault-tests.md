@@ -530,7 +530,7 @@ It has since been [traced and fixed](bugs/names/bug-crossing-moves-lost-their-pl
 
 ## Tests that changed with level 2
 
-One case of the last release left the checks: `idle-reader-fails-no-sync-of-a-map`, below. `killed-copy-is-whole` came with a fix, and left with it, since that fix dropped finished copies. It is an expected failure. The second readings are by models that wrote none of the changes.
+One case of the last release left the checks for a time: `idle-reader-fails-no-sync-of-a-map`, below. `killed-copy-is-whole` came with a fix, and left with it, since that fix dropped finished copies. Both have since been mended. The second readings are by models that wrote none of the changes.
 
 | Test | Change | Second reading |
 |---|---|---|
@@ -542,7 +542,7 @@ One case of the last release left the checks: `idle-reader-fails-no-sync-of-a-ma
 | `mount/vfs/testdata/lapse-beside-a-load.txt` | It no longer expects the mount's own sweep, which is gone, but that the guard is told of the pages. | Weaker by itself: `timesOf`, which links the two halves, has no unit test. |
 | `mount/cutoff_test.go`, `client/delegation/holder_test.go`, `vfs/transcripts_test.go` | They share a helper with new tests, or follow new signatures. | The first is as strict. The others have had no reading since. |
 | `TestKeptRoomGoesOnlyToWritesThatAskForIt` | It failed the checks at `a252501a`, and 140 runs of 3,000 alone, in code that has not changed. It compared two readings of the free room while a new server primes chunks, each of which is out of the pool meanwhile. It now waits for that, and passed 3,000 runs. | As strict. |
-| `idle-reader-fails-no-sync-of-a-map` | Unchanged, but out of `cases/quick`. It gave its false `EIO` in the checks at `d3b41d92`. With 40 runs at once it fails 49 of 80 there, and 23 of 40 at `b081fdbd`, so it is not new. The cause is not known, and the known issues list it. | None. |
+| `idle-reader-fails-no-sync-of-a-map` | Unchanged, but out of `cases/quick`. It gave its false `EIO` in the checks at `d3b41d92`. With 40 runs at once it fails 49 of 80 there, and 23 of 40 at `b081fdbd`, so it is not new. It is back, since [one cause](bugs/writes/bug-a-killed-bystander-gave-up-others-writes.md) and [the other](bugs/maps/bug-a-starved-look-took-a-stranger-for-a-reader.md) were mended. | None. |
 | `TestOneOutsiderThatWentBackTooOrIsEmptyProvesNothing` | Unchanged. It failed the same checks, and 7 runs of 32, and it was right. Two empty outsiders had a server's old mark by hearsay, and counted as remembering it. Only a mark that the outsider overheard itself now counts. A server of level 1 keeps none, so a start after a power cut waits for the whole of a set of those. | None. |
 | `cases/run-all`, `cases/on-kernel` | The first leaves out the new cases that boot systemd. The second copies `deploy/` into the guest. | As strict. |
 | The simulation's block disks | They have a file's identity, which differs on a bare mount point. | As strict, but no test of a bare mount point now has a file without one. |

@@ -1,14 +1,18 @@
 # Bugs: mounts
 
+- [A directory's rename crashed a mount](bug-a-directorys-rename-crashed-a-mount.md)
+- [The torture's drives could not be attached](bug-a-drive-could-not-be-attached.md)
 - [A forced unmount left attributes in the kernel](bug-a-forced-unmount-left-attributes-in-the-kernel.md)
 - [A forced unmount published part of a write](bug-a-forced-unmount-published-part-of-a-write.md)
 - [A task ended with status 0 before its output was published](bug-a-task-ended-well-before-its-output-was-saved.md)
+- [An old handle moved a directory out of the mount point's tree](bug-an-old-handle-moved-a-directory-out-of-the-top.md)
 - [A caller that is not seen outlasts SIGKILL](bug-an-unseen-caller-outlasts-sigkill.md)
 - [autofs and the mount waited for each other](bug-autofs-and-the-mount-waited-for-each-other.md)
 - [`listxattr` exhausted a metadata server](bug-listxattr-exhausted-a-server.md)
 - [Open directories filled a mount](bug-open-directories-filled-a-mount.md)
 - [`bench populate` printed its retries](bug-populate-printed-its-retries.md)
 - [Stopping a mount dropped writes that had finished](bug-stopping-a-mount-dropped-finished-writes.md)
+- [The helper did not find nsenter](bug-the-helper-did-not-find-nsenter.md)
 - [The torture of a copy emptied the disks of the original](bug-torture-wiped-the-original.md)
 - [`up` started nothing beside an added server](bug-up-took-an-added-server-for-a-mount.md)
 - [`block remove` left files on bare mount points alone](bug-a-removal-left-files-on-mount-points.md)

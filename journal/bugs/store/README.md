@@ -3,6 +3,7 @@
 - [A cluster on one loopback address was never called well](bug-a-cluster-on-one-machine-was-never-well.md)
 - [A metadata disk's last second was lost](bug-a-disks-last-second-was-lost.md)
 - [A read that failed was taken for a damaged store](bug-a-failed-read-was-taken-for-damage.md)
+- [A view of two partitions could miss a change whose deadline had passed](bug-a-view-outlasted-a-deadline.md)
 - [An empty outsider vouched for an old disk by hearsay](bug-an-empty-outsider-vouched-by-hearsay.md)
 - [A full leader kept its lead](bug-a-full-leader-kept-its-lead.md)
 - [A mount believed servers that had gone back](bug-a-mount-believed-servers-that-had-gone-back.md)
@@ -16,6 +17,7 @@
 - [An old disk was too full to catch up](bug-an-old-disk-was-too-full-to-catch-up.md)
 - [An old server could resume a punch past its start](bug-an-old-server-could-resume-a-punch-past-its-start.md)
 - [`meta add`, `meta drain` and `populate` reported what they had not done](bug-commands-reported-what-they-did-not-do.md)
+- [Elections prolonged a dead mount's watch without end](bug-elections-prolong-a-dead-mounts-watch.md)
 - [Empty directories founded a second filesystem](bug-empty-directories-founded-a-second-filesystem.md)
 - [A start on an empty directory made the real disk old](bug-empty-start-made-the-real-disk-old.md)
 - [`block remove --force` could give up a server that was up](bug-force-gave-up-a-live-server.md)
