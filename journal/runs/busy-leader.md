@@ -68,3 +68,53 @@ Once the first changes to the leader, the calls and the node were in (`c7fd7e24`
 - **Its next limit was the mutex of the grants' ledger,** with 67% of all waits for a mutex. `SetIntent` was still 0.55 to 0.67 commits a file when a commit took over 20 ms, and 0.25 at 12 ms.
 - **A new directory's holding** is now asked for during the first look-up ("Ask for a new directory's holding while its name is looked up"). The first file's wait for it fell from 13 ms to under 1.
 - **A file still made 68 requests,** of which 20 were for ACLs, 17 for names and 16 for attributes.
+
+## In turn with `b081fdbd`
+
+[docs/scale.md](../../docs/scale.md#one-busy-leader) has the table, and [busy-leader.csv](busy-leader.csv) every column. The order was `b081fdbd`, `5400eb0b`, `b081fdbd`, and then `ca9b1152` twice, which also passes the ledger's gate without a lock.
+So there are **two turns of the old build and not three,** and the last two were not in turn. The first pair had another leader than the rest. The last turn left out two loads for lack of time. The schedules offered 3,000 files a second to the old build, and 6,000, 4,000 and 5,000 to the new.
+
+Each turn began on empty disks. These were the machines' plain disks, which sync about three times as fast as the loop devices of [the whole farm](whole-farm.md).
+We kept those of 25 and more machines that had lost least in a test of 7 s, and that again predicted little: a block server and two render nodes went on to lose 30 to 70%. The three farms cost 118 core-hours.
+
+**What was void.** A load whose copy on one node was late for its start has no result, and the table says so. Five whole turns were lost to our scripts, and are in no table:
+
+- In one of `b081fdbd`, the leader had been slow for a moment and had given up its leads, so the busy directories were never made. The load counted every create in them as a wrong answer, and the first `mkdir` of each too. The next turn was stopped, to replace machines.
+- In one, two nodes never finished unmounting, probably because they ended their mounts one by one after the servers had gone. The turn of `b081fdbd` that followed was stopped with it.
+- One began before the last `fsck` had ended.
+
+**The last turn's main job reported ten wrong answers,** and is void. All were reads of one texture that was empty, within 0.2 s of the start. It is the last input that the first copy makes, and that copy left no result.
+So we infer that it was still making the file, as has happened [before](whole-farm.md#the-rehearsal). We did not keep its log, and did not repeat the run.
+That turn's overload also counted 420 errors, in its audit, a second or two after our script had begun to unmount. No other run in the table had a wrong answer, or an error on a mount that was not killed or paused.
+
+`fsck --verify-data` found nothing after the round of `c7fd7e24`. After the first turn of `ca9b1152`, `fsck --repair` found nothing among 1,375,842 files, and the check of their data was cut short. The last turn's check had not ended when the machines went back.
+
+### Where the time goes
+
+This is the first turn of `ca9b1152`. The main job had listings, a paused and a killed mount, and 2,400 more files a second in its busiest directory.
+
+| | Measured | The limit, and how it was counted |
+|---|---|---|
+| **How long it took** | 3,555 files a second, of 3,600 on a schedule. The leader made 9,600 commits a second at 8.9 ms each. | Flat out it made 24,300, and 34,000 in the next turn. The trial counted about 54,000 for 8 such cores. |
+| **One small file** | Median 72 ms; slowest 1% 7,150 ms | 23 and 295 ms, which is that run's floor |
+| **Its phases,** mean ms of the middle fifth | Behind schedule 0.7; inputs 19.1; directory 4.4; create 15.1; write 0.6; close 23.0; rename 8.9 | 0; 1; 1; 2; 0; 3; 1 round trips of 3.4 ms |
+| **Render nodes:** half; 90%; the last | Their own median 67; 80; 5,528 ms. Their own slowest 1% 173; 207; 8,214 ms. | Seven of the eight were under the floor's slowest 1%. |
+| **Render nodes' time,** the median | Computing 62%. Sending 12 MB/s, whose cost is in that. Stolen 2%. Idle 37%. | A file cost its mount and its task 13.5 ms. |
+| **The leader's time** | Computing 55%, of which a third is the kernel and the tunnel. Sending 32 MB/s. Waiting for the disk about 3%. Stolen 5%. Idle 37%. | Commits wait for peers: of a mean 8.8 ms on all servers, peers took 5.6, the log 1.3, proposal 1.1, the reply 0.4 and admission 0.3. |
+| **Block servers' time,** the median | Computing 42%. Waiting for the disk 5%. Stolen 14%. Idle 34%. | A write took 3.8 ms. |
+| **Why the last were last: a slower machine** | One render node lost 28% of its time and was idle for 4%. It made 105 files a second of its 150, and 90% of the slowest files' wait was for a free thread. | It carried 100 mounts, where a farm's node has ten. |
+| **Why the last were last: faults** | Neither fault shows beside that node's backlog. | |
+
+### What stands in the way
+
+| Aim | Measured | The limit, and what stands in the way |
+|---|---|---|
+| 35,000 commits a second, with listings | 17,400 and 22,300, with 14 or 15% stolen. Without listings 34,000, with none. | At 34,000 the leader's machine used 6.3 cores, of the 6.6 that these machines ever gave: 135 µs for each commit, and 1.7 cores for the kernel and the tunnel. Halfway, no one part was over a fifth of the profile. A commit in seven is a `SetIntent`. |
+| 30,000 on a schedule, within twice a lone commit | 16,800 at 10 ms, where a lone one took 2.7. One stolen node fell behind, so no schedule was wholly held. | The same processors, and peers that lost up to 26%: a commit waits for three of the four. |
+| 20,000 files of 4 KiB in one directory | 7,100, 14,000 and 12,100 | Such a file is 2.4 commits, so that needs 48,000 of them, and the leader made 33,600. At 2.5 ms a file it would also need 50 of the render nodes' 64 cores. |
+| A slowest 1% of 50 ms, or twice the floor | Missed in every run. On the seven sound nodes it was 145 to 300 ms. | One node in eight is over 1% of the files, so the slowest machine decides. |
+| Half the CPU for a file on a render node | 11.9 and 12.8 ms, against 13.2: 0.9 | A mount makes 12 files a second here, so nearly every request wakes a cold process. A file still makes 68 or more. |
+| 90% of the best rate at twice the capacity, with no election | 120% of that turn's rate flat out, with 1% stolen, and 75 and 40% with 21 and 44% stolen. None had an election. | The kernel lets a mount make one change at a time in a directory, so this overload is mild. |
+
+**A lead that we did not follow.** In the second main job of a turn, a file made 33 to 40 requests for ACLs on every node, and in the first 19 to 22. Requests for attributes doubled too.
+Each job makes a directory at the top of the filesystem, which 800 mounts have cached by then. We guess that the top is no longer lent to the kernel after that.
