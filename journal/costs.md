@@ -9,6 +9,21 @@ The format and the protocol stay at 6, and the level rises to 2. The main job wa
 
 The difference is within the range of `b081fdbd`. The runs from which little time was stolen suggest a cost of about 5%. The fixes were not timed one by one, so the rest are counts.
 
+After the speed work the other loads were timed in turn in the same way, for 5 s each with `TEXTURES=256MiB`. None gave an error or a wrong answer. [The manual](../docs/benchmarks.md#results) has the main job.
+
+| A second | `b081fdbd` | `e0ee0b95` | Ratio of medians |
+|---|---|---|---|
+| The main job under a default ACL, files | 1,732, 2,331, 1,878 | 2,377, 2,590, 2,243 | 1.27 |
+| The main job as root, files | 2,247, 2,750, 2,083 | 2,684, 1,877, 2,493 | 1.11 |
+| One directory as root, files | 4,751, 6,485, 4,706 | 6,062, 4,901, 5,529 | 1.16 |
+| Small trees under a default ACL | 315, 410, 334 | 295, 411, 267 | 0.88 |
+| their slowest 1%, ms | 421, 295, 397 | 894, 295, 930 | |
+| Frames written, MB | 303, 388, 365 | 426, 381, 345 | 1.04 |
+| Frames read, MB | 1,536, 1,729, 1,492 | 1,908, 1,564, 1,702 | 1.11 |
+| Stolen processor time in the whole turn, s | 7, 1, 75 | 1, 68, 30 | |
+
+The ranges overlap in every row. **Small trees may have lost,** and that is not traced: with 6 and with 16 mounts, five runs of `44d7000d` and of `a560467b` did not differ.
+
 | Fix | Cost |
 |---|---|
 | [Listing after the fence](decisions/listing-after-the-fence.md) | A fence whose mount was writing takes one more transaction in partition 0, and a read in each partition. The rename of a directory above its files waits for the listing, which took 1.2 s after 80 deaths with 200 outputs each. |

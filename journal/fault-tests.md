@@ -548,3 +548,32 @@ One case of the last release left the checks for a time: `idle-reader-fails-no-s
 | The simulation's block disks | They have a file's identity, which differs on a bare mount point. | As strict, but no test of a bare mount point now has a file without one. |
 
 The seed of the crossing moves, and seed 30 of `sets`, each passed 200 runs of 200 after their fixes.
+
+## Tests that changed with the speed work
+
+No test left the checks. The second readings are by models that wrote none of the changes.
+
+| Test | Change | Second reading |
+|---|---|---|
+| `wire/ration_test.go` | `begin` no longer blocks, so the harness notes a call when it proceeds. | As strict. |
+| `store/window_test.go` | It follows the window's new signatures, and has more kinds of range. | Stricter. |
+| `store/unapplied_test.go`, `grant/watch_test.go`, `client/intent_refused_test.go`, `fusedev/backlog_test.go`, `fusedev/notify_test.go` | They follow new types and signatures. | As strict. |
+| `sabotage/sabotage_test.go` | A helper was drawn out, with the same flags. | As strict. |
+| `internal/encodings.txt` | One line names a new Go type, which is sent as the old one was. It was edited by hand. | None. A cluster that mixed this build with `b081fdbd` held. |
+| `mount/costs_test.go`, `acls-cost-a-stranger-no-requests`, `mount-all-skips-what-is-mounted`, the top's handle in `mount/export_test.go` | Lower ceilings, and more checks. | Stricter. |
+| `killed-copy-is-whole` | `BESIDE=1` adds another writer, for a new expected failure. | As strict. |
+| `killed-copy-keeps-the-calls-before-it`, which is new | It has 6 of its finder's 12 rounds, and excuses a loss for each call that the mount logs as given up. | Slightly looser, since the excuses are counted over the whole log. It fails 3 of 3 on the broken build, and used no excuse in 10 runs. |
+| `killed-copy-leaves-its-file-incomplete`, which is new | Its set-up gained a pause of 0.2 s. | Slightly looser. The pause avoids a real window: a copy that is killed just after another descriptor's close is kept, and its file is incomplete. |
+| `loaded-cluster-rolls-from-level-1`, which is new | It waits 90 s for health, and not the 60 with which it [found a bug](bugs/blocks/bug-status-counted-healed-arenas-as-at-risk.md), since `b081fdbd` still has that. | None. |
+
+The checks failed at `c2b840f7`, in two places. Both were faults of the system, and neither test was changed: [a dead mount's watch](bugs/store/bug-elections-prolong-a-dead-mounts-watch.md), and [the torture's drive](bugs/mounts/bug-a-drive-could-not-be-attached.md).
+
+About 550 cases outside `cases/quick` ran on builds near `a560467b`, several at a time on few cores. One showed [a wrong write](bugs/fences/bug-a-new-container-suspected-no-lost-lock.md) that the checks would have missed. These also did not hold:
+
+| Case | What was seen |
+|---|---|
+| `dead-writer-costs-the-same-at-any-size` | It counted two pages for one in 3 runs of 5, against none of 4 at `44d7000d`. It has failed so before. With a pause after the bulk load it held 3 of 3, so we infer that it counts the sweep of the loader's own arena. The case is unchanged. |
+| `open-textures-are-read-soon-after-an-outage` | It failed on two starved cores, at `44d7000d` too. One run of the new build had 13 reads give `EIO`, and had not recovered in 130 s. It needs a run on a quiet machine. |
+| `overload-holds-no-election` | It failed 2 runs of 6 on noisy machines, before [the fix of a busy leader's judgement of its disk](bugs/store/bug-a-busy-leader-blamed-its-disk.md), and held 2 of 2 after it on a quieter one. |
+| `busy-tree-changes-quickly`, `read-of-many-extents-ends`, `writes-recover-from-a-policed-link` | Each failed on starved cores, and held with more. |
+| About twenty others | They lacked a program, or did too little in their time. Of six that were tried at `44d7000d` too, none differed. |

@@ -163,3 +163,19 @@ Sixteen seeds ran two at a time on three cores, without power cuts, rotten data 
 | 97017 | A walk of a snapshot took 26 s. This was not traced. |
 
 Two leads have since been mended ([the first](bugs/writes/bug-a-copy-after-a-fence-failed-nothing.md), [the second](bugs/writes/bug-a-quick-reopen-got-an-intent-without-a-bound.md)). After an `fsync`, a `sendfile` or `copy_file_range` from another file failed in an outage, and the target still counted as complete (three runs). A writer that reopened a file right after its close seemed to get an intent without a bound, so that overwriting the whole file did not mend it (one run).
+
+## After the speed work
+
+A model that wrote none of the changes tried for stale reads on real processes, from `140d5e34` to `a560467b`, on three cores. It found none. It cut no power, and used no fixed sets.
+
+| Load | Checked | Faults | Verdict |
+|---|---|---|---|
+| Its own, without FUSE: look-ups, listings of up to 8,000 names, renames across partitions, snapshots and locks, with `--memory` from 4 to 128 MiB, and once beside `b081fdbd` | 894,000 calls | 68 | None wrong. A build with a broken listing and filter gave 2,200 wrong answers. |
+| The same, on builds that sleep at the races or have the race detector | 463,000 calls | 39 | None wrong. |
+| Caching mounts that are cut off across elections | 71,000 calls of `stat` | | None stale. A build without `endSilence` gave 34. |
+| The recorder, seeds 7101 to 7104 | 91,000 calls | 52 | Two lines, below. |
+
+- **Seed 7102.** An unlock gave `EIO` on a mount that had been stopped for 12 s with a dirty map, which is a known issue.
+- **Seed 7104.** The recorder said that a change took effect after a fence. The step was an append, on a paused mount with `--on-fence resume`, which began 2.5 s before the fence and ended 15 s after it. It begins with a `stat`, which probably waited out the pause, and its flush began 0.17 s after the rejoin. The record has no times for its open and write, so **this is neither proved nor ruled out.** It was not run again.
+- **A lead.** With a leader stopped every 2 s, and three caching mounts cut off by turns, a change waited up to 28.5 s, and 34.7 s at `44d7000d`. Probably all holders must confirm a recall within one term.
+- **A lead.** One client of the benchmark was fenced, once, with 10,000 threads on three cores.
