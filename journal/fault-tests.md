@@ -568,7 +568,7 @@ No test left the checks. The second readings are by models that wrote none of th
 
 The checks failed at `c2b840f7`, in two places. Both were faults of the system, and neither test was changed: [a dead mount's watch](bugs/store/bug-elections-prolong-a-dead-mounts-watch.md), and [the torture's drive](bugs/mounts/bug-a-drive-could-not-be-attached.md).
 
-About 550 cases outside `cases/quick` ran on builds near `a560467b`, several at a time on few cores. One showed [a wrong write](bugs/fences/bug-a-new-container-suspected-no-lost-lock.md) that the checks would have missed. These also did not hold:
+About 450 cases outside `cases/quick` ran on builds from `08d1b380` to `a560467b`, several at a time on few cores. One showed [a wrong write](bugs/fences/bug-a-new-container-suspected-no-lost-lock.md) that the checks would have missed. These also did not hold:
 
 | Case | What was seen |
 |---|---|
@@ -576,4 +576,4 @@ About 550 cases outside `cases/quick` ran on builds near `a560467b`, several at 
 | `open-textures-are-read-soon-after-an-outage` | It failed on two starved cores, at `44d7000d` too. One run of the new build had 13 reads give `EIO`, and had not recovered in 130 s. It needs a run on a quiet machine. |
 | `overload-holds-no-election` | It failed 2 runs of 6 on noisy machines, before [the fix of a busy leader's judgement of its disk](bugs/store/bug-a-busy-leader-blamed-its-disk.md), and held 2 of 2 after it on a quieter one. |
 | `busy-tree-changes-quickly`, `read-of-many-extents-ends`, `writes-recover-from-a-policed-link` | Each failed on starved cores, and held with more. |
-| About twenty others | They lacked a program, or did too little in their time. Of six that were tried at `44d7000d` too, none differed. |
+| About thirty others | They needed another kernel or program, or did too little in their time. Of five that were tried at `44d7000d` too, none differed. |
