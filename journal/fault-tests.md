@@ -573,7 +573,7 @@ About 450 cases outside `cases/quick` ran on builds from `08d1b380` to `a560467b
 | Case | What was seen |
 |---|---|
 | `dead-writer-costs-the-same-at-any-size` | It counted two pages for one in 3 runs of 5, against none of 4 at `44d7000d`. It has failed so before. With a pause after the bulk load it held 3 of 3, so we infer that it counts the sweep of the loader's own arena. The case is unchanged. |
-| `open-textures-are-read-soon-after-an-outage` | It failed on two starved cores, at `44d7000d` too. One run of the new build had 13 reads give `EIO`, and had not recovered in 130 s. It needs a run on a quiet machine. |
+| `open-textures-are-read-soon-after-an-outage` | It failed on two starved cores, at `44d7000d` too. One run of the new build had 13 reads give `EIO`, and had not recovered in 130 s. On eleven quiet cores each build held 2 of 2. |
 | `overload-holds-no-election` | It failed 2 runs of 6 on noisy machines, before [the fix of a busy leader's judgement of its disk](bugs/store/bug-a-busy-leader-blamed-its-disk.md), and held 2 of 2 after it on a quieter one. |
 | `busy-tree-changes-quickly`, `read-of-many-extents-ends`, `writes-recover-from-a-policed-link` | Each failed on starved cores, and held with more. |
 | About thirty others | They needed another kernel or program, or did too little in their time. Of five that were tried at `44d7000d` too, none differed. |
