@@ -564,7 +564,7 @@ No test left the checks. The second readings are by models that wrote none of th
 | `killed-copy-is-whole` | `BESIDE=1` adds another writer, for a new expected failure. | As strict. |
 | `killed-copy-keeps-the-calls-before-it`, which is new | It has 6 of its finder's 12 rounds, and excuses a loss for each call that the mount logs as given up. | Slightly looser, since the excuses are counted over the whole log. It fails 3 of 3 on the broken build, and used no excuse in 10 runs. |
 | `killed-copy-leaves-its-file-incomplete`, which is new | Its set-up gained a pause of 0.2 s. | Slightly looser. The pause avoids a real window: a copy that is killed just after another descriptor's close is kept, and its file is incomplete. |
-| `loaded-cluster-rolls-from-level-1`, which is new | It waits 90 s for health, and not the 60 with which it [found a bug](bugs/blocks/bug-status-counted-healed-arenas-as-at-risk.md), since `b081fdbd` still has that. | None. |
+| `loaded-cluster-rolls-from-level-1`, which is new | It waits 90 s for health, and not the 60 with which it [found a bug](bugs/blocks/bug-status-counted-healed-arenas-as-at-risk.md), since `b081fdbd` still has that. It holds on the last code of the speed work. | None. |
 
 The checks failed at `c2b840f7`, in two places. Both were faults of the system, and neither test was changed: [a dead mount's watch](bugs/store/bug-elections-prolong-a-dead-mounts-watch.md), and [the torture's drive](bugs/mounts/bug-a-drive-could-not-be-attached.md).
 
