@@ -343,3 +343,44 @@ func TestMirrorsKeepToTheirShareOfMemoryAndGiveItBack(t *testing.T) {
 		}
 	})
 }
+
+func TestOnePassOverALargeStemMakesNoMirror(t *testing.T) {
+	alone(t, func(t *testing.T, c *cluster, l *leader) {
+		const pages = 2 * mirrorAfter
+		row := func(i int) kv.Key { return oneStem + kv.Key(fmt.Sprintf("%04d", i)) }
+		c.update(0, func(tx kv.Tx) error {
+			for i := range longScan + pages {
+				tx.Put(row(i), []byte("old"))
+			}
+			return nil
+		})
+		c.must(l.term.CatchUp(t.Context()))
+		for i := range pages {
+			_, err := l.serveRead(t.Context(), &readRequest{From: row(i), To: kv.Prefix(oneStem).To, Limit: longScan})
+			c.must(err)
+		}
+		if synctest.Wait(); l.store.mirrored.Load() != 0 {
+			t.Error("the stem was mirrored")
+		}
+	})
+}
+
+func TestAWalkOverTheWindowOutlastsItsAgeing(t *testing.T) {
+	var w window
+	w.init(0)
+	w.write(oneStem+"a", []byte("old"), 1)
+	w.age(1)
+	w.write(oneStem+"b", []byte("young"), 2)
+	writes := w.between(read{From: oneStem, To: kv.Prefix(oneStem).To}, 2, func() {
+		for seq := host.Seq(3); seq < 7; seq++ {
+			w.write(oneStem+"c", []byte("later"), seq)
+			w.age(seq)
+		}
+		w.write(oneStem+"c", []byte("later"), 7)
+		w.age(7)
+		w.write(oneStem+"c", []byte("later"), 8)
+	})
+	if keys := kv.KeysIn(writes); !slices.Equal(keys, []kv.Key{oneStem + "a", oneStem + "b"}) {
+		t.Errorf("wrong read: the walk found %q", keys)
+	}
+}
