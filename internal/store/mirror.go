@@ -12,8 +12,8 @@ import (
 // A directory whose files come and go has far more tombstones than entries, and each listing walks over them all.
 // So a stem that is scanned often, and at length, is copied into memory. The window keeps the copy up to date.
 const (
-	// A stem is mirrored once long scans have begun it, or gone back in it, mirrorAfter times within mirrorIdle. That lasts until mirrorIdle passes with none.
-	mirrorAfter = 8
+	// A stem is mirrored after mirrorAfter long scans within mirrorIdle, and until that passes with none.
+	mirrorAfter = 32
 	mirrorIdle  = 5 * time.Second
 	longScan    = 256
 	// maxCandidates bounds the stems whose scans are being counted.
@@ -33,10 +33,9 @@ type mirrors struct {
 // A mirror is all the pairs of one stem, exactly as of span.At once it has been scanned.
 type mirror struct {
 	// The mutex of mirrors guards these. One that is tried and never ready keeps its place until it is idle, so that it is not tried at each scan.
-	scans    int
-	lastFrom kv.Key
-	usedAt   time.Time
-	isReady  bool
+	scans   int
+	usedAt  time.Time
+	isReady bool
 
 	mu        sync.Mutex
 	isEmptied bool
@@ -82,11 +81,6 @@ func (l *leader) noteLongScan(span read) {
 		m = &mirror{usedAt: time.Now()}
 		ms.byStem[stem] = m
 		time.AfterFunc(mirrorIdle, func() { l.dropIfIdle(stem, m) })
-	}
-	// One pass over a large stem goes only forwards, and would pay for a mirror that nobody uses again.
-	isOnward := m.lastFrom != "" && span.From > m.lastFrom
-	if m.lastFrom = span.From; isOnward {
-		return
 	}
 	if m.scans++; m.scans == mirrorAfter {
 		m.usedAt = time.Now()

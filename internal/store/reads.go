@@ -255,12 +255,10 @@ func (l *leader) advance(scan *read) (missed []kv.Pair) {
 		return nil
 	}
 	l.mu.Lock()
-	if scan.At < l.window.floor.load() {
-		l.mu.Unlock()
-		return nil
+	defer l.mu.Unlock()
+	if now := l.term.Committed(); scan.At >= l.window.floor.load() {
+		missed, scan.At = l.window.between(*scan, now), now
 	}
-	now := l.term.Committed()
-	missed, scan.At = l.window.between(*scan, now, l.mu.Unlock), now
 	return missed
 }
 

@@ -28,8 +28,6 @@ type window struct {
 	// latest is the entry of the last write.
 	latest          host.Seq
 	generationBytes int
-	// walkers counts those who are reading writes without the mutex. No generation's are reused meanwhile.
-	walkers atomic.Int32
 	// keyWritten has the term's last write to any key with that hash, and chainWritten to any key of that chain.
 	// They settle most compares, and are small enough to stay in a processor's cache, which the values do not.
 	keyWritten   []host.Seq
@@ -122,9 +120,6 @@ func (w *window) age(keep host.Seq) {
 		w.floor.store(w.old.writes[n-1].seq())
 	}
 	w.dropOld(w.floor.load())
-	if w.walkers.Load() > 0 {
-		w.old.writes = nil
-	}
 	clear(w.old.writes)
 	clear(w.old.chains)
 	w.old, w.young = w.young, generation{chains: w.old.chains, writes: w.old.writes[:0]}
@@ -159,31 +154,26 @@ func (w *window) overwriter(r read, through host.Seq) host.Seq {
 	return 0
 }
 
-// between returns, in their order, the writes to what r reads that come after r.At and no later than a committed entry.
-// It calls unlock before it walks over them, since a busy directory may have thousands.
-func (w *window) between(r read, through host.Seq, unlock func()) (writes []kv.Pair) {
-	since := w.since(r, through)
-	w.walkers.Add(1)
-	defer w.walkers.Add(-1)
-	unlock()
-	for written := range since {
+// between returns, in their order, the writes to what r reads that come after r.At and no later than through.
+func (w *window) between(r read, through host.Seq) (writes []kv.Pair) {
+	for written := range w.since(r, through) {
 		writes = append(writes, kv.Pair{Key: written.key(), Value: written.value()})
 	}
 	slices.Reverse(writes)
 	return writes
 }
 
-// since yields, latest first, the writes to what r reads that come after r.At and no later than through. It goes by the window as it is at the call.
+// since yields, latest first, the writes to what r reads that come after r.At and no later than through.
 func (w *window) since(r read, through host.Seq) iter.Seq[*write] {
-	kind, chain, isChained := w.chainOf(r)
-	generations := [...][]write{w.young.writes, w.old.writes}
-	if isChained {
-		generations = [...][]write{w.young.writes[:w.young.chains[chain]], w.old.writes[:w.old.chains[chain]]}
-	}
 	return func(yield func(*write) bool) {
-		for _, writes := range generations {
-			for n := len(writes); n > 0 && writes[n-1].seq() > r.At; {
-				written := &writes[n-1]
+		kind, chain, isChained := w.chainOf(r)
+		for _, g := range []*generation{&w.young, &w.old} {
+			n := len(g.writes)
+			if isChained {
+				n = int(g.chains[chain])
+			}
+			for n > 0 && g.writes[n-1].seq() > r.At {
+				written := &g.writes[n-1]
 				if written.seq() <= through && r.covers(written.key()) && !yield(written) {
 					return
 				}

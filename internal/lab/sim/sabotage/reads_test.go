@@ -17,7 +17,6 @@ func TestTheStoresTestsMissEachSafeguardOfARead(t *testing.T) {
 		"the floor of a load":           {patch{"store/reads.go", "lackedAt < s.floor", "false"}, forgotten},
 		"the floor of a glance":         {patch{"store/reads.go", "if asOf >= l.window.floor.load() {", "if true {"}, forgotten},
 		"the floor of a mirror":         {patch{"store/mirror.go", "m.span.At < now || ", ""}, "TestAMirrorThatFallsBehind"},
-		"the count of walkers":          {patch{"store/window.go", "w.walkers.Load() > 0", "false"}, "TestAWalkOverTheWindow"},
 		"the earlier versions":          {patch{"store/versions.go", "uint32(before), ", "uint32(before) & 0, "}, "TestAReadFindsTheLastCommitted"},
 		"the compare of a glance":       {patch{"store/reads.go", "r.At < last || ", ""}, "TestAGlanceIsOfItsLastRead"},
 		"the count of prepared changes": {patch{"store/preparations.go", "p.through.store(unfinished)", ""}, prepared},
