@@ -84,9 +84,6 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 	if role == cluster.RoleMeta && !slices.Contains(partners, self.Addr) {
 		partners = append(partners, self.Addr) // it has the roster, even if every founder is gone
 	}
-	if role == cluster.RoleMeta {
-		raisePriority()
-	}
 	tuneServer()
 	err = work(self, &boundNetwork{Network: s.network, Detourer: s.network, Listener: listener, serving: sync.OnceFunc(func() {
 		s.learnNotedRevocations()
