@@ -310,3 +310,28 @@ func TestAHistoryThatNoRestoreGaveUpCanBeSalvaged(t *testing.T) {
 		c.awaitHealth()
 	})
 }
+
+func TestALateServerIsNoPartOfTheMajorityOfALeaderThatWentBack(t *testing.T) {
+	t.Parallel()
+	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
+		c.boot()
+		late := c.servers[0]
+		var mend func()
+		c.restoreWithout(late, func() {
+			mend = c.net.Isolate(late.name)
+			c.crash(c.except(late)...)
+		})
+		leader := c.leader(0)
+		follower := slices.DeleteFunc(c.except(late), func(s *server) bool { return s == leader })[0]
+		reachLeader := c.net.Partition([]string{late.name}, []string{leader.name})
+		mend()
+		c.eventually("the follower stood by", func() bool { return c.standsBy(follower) })
+		time.Sleep(5 * time.Second)
+		if !c.standsBy(follower) {
+			t.Fatal("it gave up its disk, though the leader has no majority without it")
+		}
+		reachLeader()
+		c.awaitGivingUp(late, leader, follower)
+		c.expect(key(0, "new"), "v")
+	})
+}

@@ -207,7 +207,7 @@ func (n *node) considerReplacing() {
 		return
 	}
 	for p := range paddock.Partition(len(n.slots)) {
-		if leader := n.leaderOf(p); leader == nil || !n.hearsMajority(p, leader.Members.Voters) {
+		if leader := n.leaderOf(p); leader == nil || !n.hasMajority(leader) {
 			return
 		}
 	}
@@ -217,15 +217,17 @@ func (n *node) considerReplacing() {
 	}
 }
 
-// hearsMajority reports whether most of the voters have told this start that their servers still hold them.
-func (n *node) hearsMajority(p paddock.Partition, voters []uint64) bool {
-	alive := 0
-	for _, voter := range voters {
-		if n.isAlive(p, voter) {
-			alive++
+// hasMajority reports whether most of the voters have told this start that their servers still hold them, and hear that leader.
+// One that is up may be of another history than the leader, and take nothing from it.
+func (n *node) hasMajority(leader *claim) bool {
+	leading, following := roster.ServerOf(leader.Leader), 0
+	for _, voter := range leader.Members.Voters {
+		id := roster.ServerOf(voter)
+		if n.isAlive(leader.Partition, voter) && (id == leading || id == n.self || n.peer(id).report.hearsLeader(leading)) {
+			following++
 		}
 	}
-	return 2*alive > len(voters)
+	return 2*following > len(leader.Members.Voters)
 }
 
 // endStandBy gives up the server's last disk for this older copy, which a salvage is about to use.

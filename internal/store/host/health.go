@@ -141,6 +141,11 @@ func (r *report) hearsLeaderBeyond(hears int, isHeard func(roster.ServerID) bool
 	return slices.ContainsFunc(r.HeardLeaders, func(id uint16) bool { return !isHeard(roster.ServerID(id)) })
 }
 
+// hearsLeader reports whether the server hears that one lead. One of level 1 names none, and upholds no history against a leader.
+func (r *report) hearsLeader(id roster.ServerID) bool {
+	return r.Level < 2 || slices.Contains(r.HeardLeaders, uint16(id))
+}
+
 // heardLeaders returns the peers that are up, and lead something.
 func (n *node) heardLeaders() (ids []uint16) {
 	for id, peer := range *n.peers.Load() {

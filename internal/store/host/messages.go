@@ -103,7 +103,7 @@ type report struct {
 	// Mark is the newest on its disk, or zero. See disk_outsiders.go.
 	Mark uint64
 	// Ailment says why it is Unwell, and HeardLeaders has the servers that it hears leading. See health.go.
-	// Nothing is safe because of them, so they do not wait for level 2.
+	// Level says whether they are there, so they do not wait for level 2.
 	Ailment      uint8
 	HeardLeaders []uint16
 	// Level is the program's, or zero for level 1.

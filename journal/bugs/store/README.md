@@ -5,6 +5,7 @@
 - [A read that failed was taken for a damaged store](bug-a-failed-read-was-taken-for-damage.md)
 - [A view of two partitions could miss a change whose deadline had passed](bug-a-view-outlasted-a-deadline.md)
 - [An empty outsider vouched for an old disk by hearsay](bug-an-empty-outsider-vouched-by-hearsay.md)
+- [A late server made a majority for a leader that had gone back](bug-a-late-server-made-a-majority-for-a-leader-that-went-back.md)
 - [A full leader kept its lead](bug-a-full-leader-kept-its-lead.md)
 - [A mount believed servers that had gone back](bug-a-mount-believed-servers-that-had-gone-back.md)
 - [A quick start on an empty directory made the real disk old](bug-a-quick-empty-start-made-the-real-disk-old.md)
