@@ -61,6 +61,9 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			}
 			revocations := console.spreadNotedRevocations(inTime)
 			status := <-surveyed
+			jobs, servers := make(chan jobsAnswer, 1), slices.Clone(status.Servers)
+			deadline, _ := inTime.Deadline()
+			go func() { jobs <- console.askJobs(command.Context(), deadline, servers) }()
 			if !revocations.isAnyComplete() { // the servers may have judged their disks during the survey
 				revocations = console.spreadNotedRevocations(inTime)
 			}
@@ -82,6 +85,7 @@ leader of partition 0, and so could not list the mounts. Other problems leave th
 			status.FoundLoss, status.Backup = <-foundLoss, <-openBackup
 			status.Trash = <-trash
 			status.adviseOnTrash()
+			status.noteJobs(<-jobs)
 			if err := output.print(status, func(w io.Writer) { status.describe(w, allMounts) }); err != nil {
 				return err
 			}

@@ -74,6 +74,8 @@ type status struct {
 	fixedSets bool
 	// Margin is nil unless "paddock status" asks, and the leader answers.
 	Margin *marginStatus `json:"margin,omitempty"`
+	// StuckJobs is empty unless "paddock status" asks.
+	StuckJobs []jobStatus `json:"stuck_jobs,omitempty"`
 	// Problems each say what is wrong, and what to do.
 	Problems []string `json:"problems"`
 }

@@ -12,29 +12,59 @@ const BatchBytes = 128 << 10
 // A Step does one item of a job, and returns about how many bytes it has read and written. It must be safe to repeat.
 type Step[Item any] func(Item) (bytes int)
 
+// Unfinished is what a Step returns if it has done only some of its item. That ends the transaction, and the next begins with the same item.
+const Unfinished = -1
+
+// A Weigher is a Tx that knows about how many bytes it has read and written so far, with the history that snapshots need.
+type Weigher interface{ Weight() int }
+
+// Weight returns zero for a Tx that is no Weigher.
+func Weight(tx Tx) int {
+	if weigher, ok := tx.(Weigher); ok {
+		return weigher.Weight()
+	}
+	return 0
+}
+
+// Weighed is the argument of UpdateEach for a function that leaves the counting to its transaction.
+func Weighed[Item any](do func(Tx, Item) (isFinished bool)) func(Tx) Step[Item] {
+	return func(tx Tx) Step[Item] {
+		return func(item Item) int {
+			before := Weight(tx)
+			if !do(tx, item) {
+				return Unfinished
+			}
+			return max(Weight(tx)-before, 0)
+		}
+	}
+}
+
 // A Failure is an item that fails even in a transaction of its own.
 type Failure[Item any] struct {
 	Item Item
 	Err  error
 }
 
-// UpdateEach is how a background job goes through its items, so that no item stops the rest. Begin is called for each attempt at a transaction.
+// UpdateEach is how a background job goes through its items, so that no item stops the rest. Package meta/job has the rest of that rule.
+// Begin is called for each attempt at a transaction.
 //
 // A transaction takes items until it has BatchBytes. One that fails is halved, and a single item that still fails is set aside, for the job to report
 // and to try later. What has been committed stays so. The error is that of an outage, which is no item's fault.
 func UpdateEach[Item any](ctx context.Context, db DB, home paddock.Partition, items []Item, begin func(Tx) Step[Item]) (setAside []Failure[Item], _ error) {
 	for limit := len(items); len(items) > 0; {
-		taken := 0
+		taken, finished := 0, 0
 		err := db.Update(ctx, home, func(tx Tx) error {
 			step, bytes := begin(tx), 0
-			for taken = 0; taken < min(limit, len(items)) && bytes < BatchBytes; taken++ {
-				bytes += step(items[taken])
+			for taken, finished = 0, 0; taken == finished && taken < min(limit, len(items)) && bytes < BatchBytes; taken++ {
+				if more := step(items[taken]); more != Unfinished {
+					bytes, finished = bytes+more, finished+1
+				}
 			}
 			return nil
 		})
 		switch {
 		case err == nil:
-			items, limit = items[taken:], max(limit, 2*taken)
+			items, limit = items[finished:], max(limit, 2*taken)
 		case paddock.Transient(err) || ctx.Err() != nil || taken == 0:
 			return setAside, err
 		case taken > 1:

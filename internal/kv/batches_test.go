@@ -70,3 +70,21 @@ func TestAnOutageSetsNothingAsideAndUndoesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestAnItemOfManyStepsIsFinishedInTransactionsThatWeighThemselves(t *testing.T) {
+	storetest.Bubble(t, func(t *testing.T) {
+		db, heaviest, steps := storetest.Start(t, 1), 0, []int{1, 1, 1, 1, 1, 9, 1, 1, 1}
+		setAside, err := kv.UpdateEach(t.Context(), db, 0, []int{0, 1, 2, 3, 4, 5, 6, 7, 8}, kv.Weighed(func(tx kv.Tx, item int) bool {
+			done := kv.Counter(tx.Get(keyOf(item))) + 1
+			tx.Put(keyOf(item), kv.CounterValue(done))
+			tx.Put(keyOf(100+item), make([]byte, 50<<10))
+			heaviest = max(heaviest, kv.Weight(tx))
+			return done == int64(steps[item])
+		}))
+		var done []int
+		err = errors.Join(err, kv.ViewAll(t.Context(), db, kv.Range{From: keyOf(0), To: keyOf(100)}, func(_ kv.Key, v []byte) { done = append(done, int(kv.Counter(v))) }))
+		if err != nil || len(setAside) > 0 || !slices.Equal(done, steps) || heaviest>>10 != 150 {
+			t.Errorf("the steps were %v, of up to %d bytes, with %v set aside and the error %v", done, heaviest, setAside, err)
+		}
+	})
+}

@@ -60,7 +60,7 @@ func withFileServer(t *testing.T, test func(*fileServer)) {
 		s.server = server
 		s.store = storetest.Open(t, testPartitions, func(c *store.Config) { c.Server = server })
 		holders := lease.NewHolders(s.store)
-		quotas := usage.Start(usage.Config{Store: s.store, Lookout: reclaim.NewLookout(nil), Server: server, Log: slog.New(slog.DiscardHandler)})
+		quotas := usage.Start(usage.Config{Store: s.store, Lookout: reclaim.NewLookout(nil, nil), Server: server, Log: slog.New(slog.DiscardHandler)})
 		serveFiles(server, s.store, nil, holders, arenaOne{}, delegation.NewArbiter(server, s.store, holders, time.Minute), quotas, api.Caller{}, 0)
 		storetest.Run(t, s.store)
 		listener, err := node.Listen("meta1")

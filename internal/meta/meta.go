@@ -33,6 +33,7 @@ import (
 	"github.com/paddockfs/paddock/internal/meta/check"
 	"github.com/paddockfs/paddock/internal/meta/delegation"
 	"github.com/paddockfs/paddock/internal/meta/grant"
+	"github.com/paddockfs/paddock/internal/meta/job"
 	"github.com/paddockfs/paddock/internal/meta/populate"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
 	"github.com/paddockfs/paddock/internal/meta/snapshot"
@@ -97,7 +98,7 @@ func Run(ctx context.Context, cfg Config) error {
 	pool, server := wire.NewPool(cfg.Network), wire.NewServer(cfg.Network)
 	defer pool.Close()
 	grantor := grant.NewGrantor(server, grant.Window(cfg.Lease))
-	lookout := reclaim.NewLookout(grantor)
+	lookout := reclaim.NewLookout(grantor, job.NewBoard(server, cfg.Log, cfg.Metrics))
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	guard := upgrade.Guard(stop)

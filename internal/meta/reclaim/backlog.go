@@ -2,6 +2,7 @@ package reclaim
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/job"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -29,6 +31,8 @@ const (
 // its term begins, and from then on overhears the keys that pass the store's Gate.
 // What it overhears is a hint: the row is read before anything is done about it.
 type Lookout struct {
+	// Jobs is the server's board.
+	Jobs *job.Board
 	next kv.Gate
 	// backlogs has a *backlog for each list.
 	backlogs sync.Map
@@ -40,7 +44,7 @@ type list struct {
 }
 
 // NewLookout returns a Gate for the store, which passes every change on to next, if there is one.
-func NewLookout(next kv.Gate) *Lookout { return &Lookout{next: next} }
+func NewLookout(next kv.Gate, jobs *job.Board) *Lookout { return &Lookout{Jobs: jobs, next: next} }
 
 // striking labels transactions that only remove rows from the table, which is no news. No epoch has such a number.
 func striking(ctx context.Context, table schema.Table) context.Context {
@@ -87,7 +91,7 @@ func (l *Lookout) note(p paddock.Partition, keys []kv.Key) {
 
 // follow returns the backlog of a table, for one term of leadership.
 func (l *Lookout) follow(term context.Context, s *store.Store, p paddock.Partition, table schema.Table) *backlog {
-	b := &backlog{store: s, rows: table.In(p), keys: map[kv.Key]struct{}{}, stirred: wait.NewBell(), unheard: true}
+	b := &backlog{store: s, board: l.Jobs, rows: table.In(p), keys: map[kv.Key]struct{}{}, stirred: wait.NewBell(), unheard: true}
 	l.backlogs.Store(list{p, table}, b)
 	context.AfterFunc(term, func() { l.backlogs.CompareAndDelete(list{p, table}, b) })
 	return b
@@ -96,16 +100,27 @@ func (l *Lookout) follow(term context.Context, s *store.Store, p paddock.Partiti
 // A backlog is the keys of one table that may have work waiting under them.
 type backlog struct {
 	store   *store.Store
+	board   *job.Board
 	rows    kv.Range
 	stirred wait.Bell
 
 	// Only the taker uses these.
 	unscanned kv.Range // what is left of the scan under way
 	scannedAt time.Time
+	// job is nil until begin.
+	job *job.Job[kv.Key]
 
 	mu      sync.Mutex
 	keys    map[kv.Key]struct{}
 	unheard bool // the table may have rows that are not in keys
+}
+
+// begin gives the backlog a job, whose items come back to it. A scan passes over those that are set aside, but news of one does not wait.
+// The format names an item by the first number in its key. The caller must End the job.
+func (b *backlog) begin(term context.Context, doing, format string) *job.Job[kv.Key] {
+	b.job = job.Begin(term, b.board, job.Config[kv.Key]{Doing: doing, Partition: b.rows.From.Partition(), Again: b.add,
+		Name: func(k kv.Key) string { return fmt.Sprintf(format, schema.Number[uint64](k, 0)) }})
+	return b.job
 }
 
 func (b *backlog) add(keys ...kv.Key) {
@@ -174,7 +189,9 @@ func (b *backlog) scan(ctx context.Context, into map[kv.Key]struct{}) {
 			rest = kv.Range{From: rows.Key(), To: b.rows.To}
 			break
 		}
-		into[rows.Key()] = struct{}{}
+		if k := rows.Key(); b.job == nil || !b.job.IsAside(k) {
+			into[k] = struct{}{}
+		}
 	}
 	if rows.Close() == nil {
 		b.unscanned = rest

@@ -6,6 +6,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/job"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
@@ -15,6 +16,11 @@ type Backlog struct{ b *backlog }
 // Follow returns the backlog of a table that Enter listens for, for one term of leadership.
 func (l *Lookout) Follow(term context.Context, s *store.Store, p paddock.Partition, table schema.Table) Backlog {
 	return Backlog{l.follow(term, s, p, table)}
+}
+
+// Begin gives the backlog a job, whose items come back to it. The format names an item by the first number in its key. The caller must End the job.
+func (b Backlog) Begin(term context.Context, doing, format string) *job.Job[kv.Key] {
+	return b.b.begin(term, doing, format)
 }
 
 // Take empties the backlog, and reports whether a scan of the table has more to add. One call may be under way at a time.

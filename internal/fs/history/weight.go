@@ -1,0 +1,6 @@
+package history
+
+import "github.com/paddockfs/paddock/internal/kv"
+
+// Weight implements kv.Weigher.
+func (t *keeper) Weight() int { return kv.Weight(t.Tx) }
