@@ -71,6 +71,7 @@
 //	attempts.go         how such a thread is given up on, if it needs a lock that the request's caller holds
 //	page_futexes.go     waking those who wait in a shared map
 //	page_longreads.go   one state for a read of many requests
+//	page_storedreads.go its caller's memory has all of it before any is answered
 //	page_ringreads.go   the same for one whose call cannot be seen, which ends early if its bytes are overwritten
 //	page_cachedreads.go the same for a read through the page cache, which changes wait for
 //	page_inputs.go      files that lie still are read through the page cache, and stay there

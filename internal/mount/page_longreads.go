@@ -13,8 +13,9 @@ import (
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
-// The kernel asks for a long direct read in parts, and the file may change between two of them. The mount then reads the whole
-// call again, from one publication, and stores that in the caller's memory. It answers the remaining parts from there.
+// The kernel asks for a long direct read in parts, and reports those that it has been given, whatever comes of the next.
+// So the mount stores the whole call in its caller's memory before it answers the first part, and answers the others from there (page_storedreads.go).
+// If it could not, and the file changes between two parts, it reads the whole call again from one publication, and stores that.
 
 // readersKept is more threads than are in a read at once.
 const readersKept = 1 << 14
@@ -36,9 +37,8 @@ type readPart struct {
 	state client.ReadState // that the file had before it
 	// extents are the file's as of the part. If it then shrinks below what the kernel has counted, the call is finished from those.
 	extents client.ExtentMap
-	// storedTo, if not 0, is where the call's bytes end, all of which are in its memory.
-	storedTo uint64
-	sums     partSums // see page_ringreads.go
+	stored  *storedRead // nil unless more of the call is in its caller's memory
+	sums    partSums    // see page_ringreads.go
 	// cut says that the next part has been refused, and that io_uring may ask for it again.
 	cut bool
 }
@@ -60,15 +60,26 @@ func (fs *filesystem) readInOneState(r *request, f *openFile, into []byte, offse
 		fs.longReads.latest.Remove(r.thread())
 		return 0, errSourceChanged
 	}
+	if follows && last.stored != nil {
+		if call, err := fs.callIn(r); err != nil || call == last.stored.call { // or else its thread has died, and left the number to another
+			return fs.answerFromStore(r, last, into)
+		}
+		follows = false
+	}
 	for overtaken := true; overtaken; { // by a truncation, which leaves no extents from which to finish the call
 		n, err = fs.readDirect(r, f, into, offset)
 		part.extents = f.ExtentMapAt(offset)
 		overtaken = err == nil && n == len(into) && n >= maxPartPages && f.LastAttr().Size < offset+uint64(n)
 	}
-	if err == nil && follows && (last.storedTo != 0 || !last.state.LastedUntil(f.ReadState(uint32(r.thread())))) {
-		n, part.storedTo, err = fs.mendRead(r, &last, into, n)
+	if err == nil && follows && !last.state.LastedUntil(f.ReadState(uint32(r.thread()))) {
+		n, part.stored, err = fs.mendRead(r, &last, into, n)
 	}
-	if part.end = offset + uint64(n); err == nil && n > 0 && (n < len(into) || n >= maxPartPages) { // a copy or a ring goes on even after a short part
+	if err == nil && part.stored == nil && n == len(into) && n > longPartBytes {
+		n, part.stored, err = fs.storeRest(r, part, into, offset)
+	}
+	if part.end = offset + uint64(n); part.stored != nil {
+		return fs.endStoredPart(r, part, into, n, err)
+	} else if err == nil && n > 0 && (n < len(into) || n >= maxPartPages) { // a copy or a ring goes on even after a short part
 		part.sums = last.sums.with(into[:n], n < len(into))
 		fs.longReads.latest.Add(r.thread(), part)
 	} else if last.cut = errors.Is(err, errSourceChanged) && fs.threads.Reading(r.thread()).ByRing; last.cut {
@@ -83,37 +94,35 @@ func (fs *filesystem) readInOneState(r *request, f *openFile, into []byte, offse
 }
 
 // mendRead replaces the n bytes that have been read after the last part, if they are seen to be of the same call.
-func (fs *filesystem) mendRead(r *request, last *readPart, into []byte, n int) (_ int, storedTo uint64, err error) {
+func (fs *filesystem) mendRead(r *request, last *readPart, into []byte, n int) (int, *storedRead, error) {
 	call, err := fs.callIn(r)
 	if err != nil {
-		return 0, 0, err
+		return 0, nil, err
 	}
 	if start, seen := r.thread().SplicesFrom(call, uint64(r.inode)); seen && start < last.end {
-		return 0, 0, errSourceChanged
+		return 0, nil, errSourceChanged
 	}
 	read, seen := r.thread().ReadOf(call, uint64(r.inode), last.end)
 	if !seen && n > 0 {
 		n, err = fs.readAfterSums(r, last, into, n)
-		return n, 0, err
+		return n, nil, err
 	}
 	if !seen || read.Start >= last.end {
-		return n, 0, nil
+		return n, nil, nil
 	}
-	if storedTo = last.storedTo; storedTo == 0 {
-		storedTo, err = fs.readAgain(r, *last, read)
-	}
-	if err != nil || storedTo <= last.end {
-		return 0, 0, err
-	}
-	into = into[:min(uint64(len(into)), storedTo-last.end)]
-	return len(into), storedTo, fs.reach(read.Targets(last.end, into), r.thread().Fetch)
+	return fs.readAgain(r, *last, &storedRead{call: call, Read: read}, into, last.end)
 }
 
-// readAgain leaves the earlier parts alone if no publication that it can read reaches their end, since the kernel has counted them.
-func (fs *filesystem) readAgain(r *request, last readPart, read proc.Read) (end uint64, err error) {
-	return fs.pour(r, last, read.Start, read.Start+read.Length(), int64(min(read.Length(), rereadStepBytes)), func(offset uint64, data []byte) error {
-		return fs.reach(read.Targets(offset, data), r.thread().Fill)
+// readAgain stores the whole call, and then fetches the part at the offset.
+// It leaves the earlier parts alone if no publication that it can read reaches their end, since the kernel has counted them.
+func (fs *filesystem) readAgain(r *request, last readPart, s *storedRead, into []byte, offset uint64) (n int, _ *storedRead, err error) {
+	s.end, err = fs.pour(r, last, s.Start, s.Start+s.Length(), int64(min(s.Length(), rereadStepBytes)), func(offset uint64, data []byte) error {
+		return fs.store(r, s.Targets(offset, data))
 	})
+	if err == nil {
+		n, err = fs.fetchStored(r, s, offset, into)
+	}
+	return n, s, err
 }
 
 // pour hands a range of one publication to take, as client.Pour does, unless none reaches the end of the last part.

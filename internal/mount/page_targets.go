@@ -1,11 +1,6 @@
 package mount
 
-import (
-	"fmt"
-
-	"github.com/paddockfs/paddock"
-	"github.com/paddockfs/paddock/internal/mount/proc"
-)
+import "github.com/paddockfs/paddock/internal/mount/proc"
 
 // A direct read takes its caller's pages in hand before it asks us, and fills them with our answer. They may belong to a
 // shared map of another file, here or on another mount. If that file's pages are dropped in between, as by a recall, the kernel fills
@@ -13,7 +8,7 @@ import (
 
 // fillMaps must come before a direct read is answered with the data.
 func (fs *filesystem) fillMaps(r *request, offset uint64, data []byte) error {
-	if len(data) == 0 || !fs.inodes.HasStorableMaps() && !fs.device.NeighbourHasMaps(0) {
+	if len(data) == 0 || !fs.mayHaveStorableMaps() {
 		return nil
 	}
 	call, err := fs.callIn(r)
@@ -32,21 +27,21 @@ func (fs *filesystem) fillMaps(r *request, offset uint64, data []byte) error {
 	return fs.reach(targets, r.thread().Fill)
 }
 
+func (fs *filesystem) mayHaveStorableMaps() bool {
+	return fs.inodes.HasStorableMaps() || fs.device.NeighbourHasMaps(0)
+}
+
 // reach uses a caller's memory. A fault there may be a request of our own.
 func (fs *filesystem) reach(targets []proc.Target, use func(proc.Target) error) error {
 	if len(targets) == 0 {
 		return nil
 	}
-	err := fs.device.AsOutsider(func() error {
+	return asUnavailable(fs.device.AsOutsider(func() error {
 		for _, target := range targets {
 			if err := use(target); err != nil {
 				return err
 			}
 		}
 		return nil
-	})
-	if err != nil {
-		return fmt.Errorf("%v: %w", err, paddock.ErrUnavailable)
-	}
-	return nil
+	}))
 }

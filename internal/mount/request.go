@@ -2,7 +2,6 @@ package mount
 
 import (
 	"errors"
-	"fmt"
 	"syscall"
 	"time"
 
@@ -75,10 +74,7 @@ func (r *request) awaitMemory(look func() error) error {
 	for errors.Is(err, proc.ErrLocked) && time.Since(began) < r.fs.client.Patience() && wait.For(r.ctx, pause) {
 		err = look()
 	}
-	if err != nil {
-		return fmt.Errorf("%v: %w", err, paddock.ErrUnavailable)
-	}
-	return nil
+	return asUnavailable(err)
 }
 
 // seesOpener reports whether /proc shows the call that is opening a file, and so will probably show its reads and writes.

@@ -61,6 +61,11 @@ func (t Thread) vector(address, count uint64, word int) (buffers []struct{ Addre
 	return buffers, nil
 }
 
+// MayReadMoreThan reports false only if the call's own arguments show that it asks for no more.
+func (c Call) MayReadMoreThan(length int) bool {
+	return c.Number != unix.SYS_READ && c.Number != unix.SYS_PREAD64 || c.Args[2] > uint64(length)
+}
+
 // Length returns how many bytes it has asked for.
 func (r Read) Length() uint64 { return VectoredWrite{buffers: r.buffers}.Length() }
 
@@ -162,6 +167,38 @@ func (t Thread) HasRings() Answer {
 }
 
 var errNotKept = errors.New("a memory map did not keep the bytes that were read into it")
+
+// ArePrivate reports whether the targets are seen to lie in no shared map.
+func (t Thread) ArePrivate(targets []Target) bool {
+	buffers := make([]struct{ Address, Length uint64 }, len(targets))
+	for i, target := range targets {
+		buffers[i].Address, buffers[i].Length = target.Address, uint64(len(target.Data))
+	}
+	return t.arePrivate(buffers)
+}
+
+// Put is Fill for memory that no mount can drop. It waits for a process that keeps its memory locked, so the request in hand must hold no page.
+func (t Thread) Put(targets []Target) error { return t.transfer(targets, unix.ProcessVMWritev) }
+
+// Get is Fetch on the same terms.
+func (t Thread) Get(targets []Target) error { return t.transfer(targets, unix.ProcessVMReadv) }
+
+func (t Thread) transfer(targets []Target, move func(int, []unix.Iovec, []unix.RemoteIovec, uint) (int, error)) error {
+	if len(targets) == 0 {
+		return nil
+	}
+	local, remote, length := make([]unix.Iovec, len(targets)), make([]unix.RemoteIovec, len(targets)), 0
+	for i, target := range targets {
+		local[i].Base = &target.Data[0]
+		local[i].SetLen(len(target.Data))
+		remote[i], length = unix.RemoteIovec{Base: uintptr(target.Address), Len: len(target.Data)}, length+len(target.Data)
+	}
+	n, err := move(int(t), local, remote, 0)
+	if err == nil && n < length {
+		return unix.EFAULT
+	}
+	return err
+}
 
 // Fetch replaces the target's bytes with those that the thread's memory has there. That may fault pages in.
 func (t Thread) Fetch(target Target) error {
