@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/mount/vfs"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -40,6 +41,12 @@ type directReader struct {
 	able    atomic.Bool  // it has been seen with an O_DIRECT descriptor, or to read asynchronously
 	overdue atomic.Int32 // looks at its maps
 	late    sync.Map     // has the inodes for which a look for AIO is overdue
+	looks   wait.Rounds[struct{}, proc.Sources]
+}
+
+// look is shared by those who ask together, as all the write-backs of a recall do. It costs as much as the process has threads.
+func (d *directReader) look() proc.Sources {
+	return d.looks.Join(func([]struct{}) proc.Sources { return d.Look() })
 }
 
 // lookAtMaps returns what the look does, or Unknown if the process keeps its maps locked. A look that is only short of a processor is waited for.
@@ -128,7 +135,7 @@ func (k *evicter) anyNewOf(processes []proc.Thread, seen map[proc.Thread]bool, i
 			reader = &directReader{Reader: k.readerOf(process)}
 			k.readers.Add(process, reader)
 		}
-		sources := reader.Look()
+		sources := reader.look()
 		sources.UsesAIO = sources.MayUseAIO && k.usesAIO(reader, inode)
 		if seen[process], pending = true, append(pending, sources.Children...); sources.Any() {
 			reader.able.Store(true)
@@ -156,7 +163,7 @@ func (k *evicter) MayBeReadInto(inode paddock.Inode, landed func() bool) bool {
 		}
 		if sources.MayBeRead() {
 			// A thread that was running may since have gone into mmap(2). If it had been in a read, that has landed.
-			if into := mapped(sources.MayBeReadInto); into == proc.Yes || into == proc.Unknown && (sources.UsesAIO || reader.Look().MayBeRead()) {
+			if into := mapped(sources.MayBeReadInto); into == proc.Yes || into == proc.Unknown && (sources.UsesAIO || reader.look().MayBeRead()) {
 				return true
 			}
 		}
@@ -186,17 +193,15 @@ func (k *evicter) ReadsAlone(inode paddock.Inode) bool {
 
 func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
 	_, isSentTo := k.senders(inode)
+	mapped := false
 	k.anyOf(k.storers(inode), inode, func(reader *directReader, _ proc.Sources) bool {
-		if !isSentTo && !reader.able.Load() {
-			return false
-		}
 		if maps, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)}); has == proc.Yes { // in doubt, MayBeReadInto has the sync fail
-			e.Needed = true
+			mapped, e.Needed = true, e.Needed || isSentTo || reader.able.Load()
 			maps.PageOut()
 		}
 		return false
 	})
-	if !e.Needed {
+	if !mapped {
 		return e
 	}
 	_ = k.reopen(inode, keepingVisit, func(fd int) { // the pages show what has come of it
@@ -205,6 +210,13 @@ func (k *evicter) Evict(inode paddock.Inode, pages []uint64) (e vfs.Eviction) {
 	})
 	if e.Gone = k.Missing(inode, pages); !k.mapsDirectFiles && !k.hidesUnfilled.Load() {
 		e.Gone = slices.DeleteFunc(slices.Clone(pages), func(index uint64) bool { return k.hasPage(inode, index) })
+	}
+	if !isSentTo && len(e.Gone) < len(pages) { // a stranger may have pinned the rest
+		for _, sender := range proc.Senders() {
+			k.noteSender(inode, sender)
+		}
+		_, isSentTo = k.senders(inode)
+		e.Needed = e.Needed || isSentTo
 	}
 	return e
 }

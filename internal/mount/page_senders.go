@@ -8,7 +8,8 @@ import (
 )
 
 // process_vm_writev(2) pins up to 1,024 pages of another process's map, and then fills them, as a direct read does (vfs/pinned.go).
-// Any process may be that sender, so only a load shows one, or a look at the map's users. From then on recalls of the file wait for senders, and reclaim its pages.
+// Any process may be that sender, so only a load shows one, a look at the map's users, or a search for the holder of pages that could not be reclaimed.
+// From then on recalls of the file wait for senders, and reclaim its pages.
 
 // noteSender ignores mounts. One that fills a map sees for itself that the bytes stay (page_targets.go).
 func (fs *filesystem) noteSender(inode paddock.Inode, sender proc.Thread) {

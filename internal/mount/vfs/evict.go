@@ -6,7 +6,7 @@ import (
 )
 
 // The kernel's own reclaiming spares a page that a read holds, which a drop does not (pinned.go).
-// So where a program may read directly into its map, a recall has the pages reclaimed instead.
+// So a recall has the pages reclaimed first. Where a program may read directly into its map, it goes on until they have gone.
 
 const (
 	// readPatience is how long a recall waits for such a read. The file's next sync then fails.
