@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,8 +31,9 @@ type unseenCall struct {
 	begins       uint64              // the offset of the first part that may not have been its call's last
 	wasShort     bool                // the part had less than maxPartBytes
 	requests     []proc.WriteRequest // that begin with just those
-	ended        bool                // one of them has no more
-	proved       bool                // and is known to be to this file
+	ended        bool                // one of them has no more, and none that has can be the call's
+	proved       bool                // and it is known to be to this file
+	mayHaveEnded bool                // one has no more, but another has. A ring keeps the entries of finished requests.
 	hinted       bool                // an entry of a ring names this place, and too few buffers to go on
 	buffers      int                 // the most that any such entry gives its vector, as of the first part
 	rings        *proc.HeldRings
@@ -66,6 +68,9 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 		c.rings = c.thread.HoldBusyRings()
 	}
 	begins := last == nil || last.ended || last.told.Load() || !f.Continues(part) || last.thread != c.thread || last.next != part.Offset
+	if !begins && last.mayHaveEnded {
+		begins = !slices.ContainsFunc(last.requests, func(w proc.WriteRequest) bool { return w.Has(last.arrived, part.Data) })
+	}
 	// A short part whose request was not found may have ended its call, so the next may have a request of its own.
 	mayBegin := begins || c.rings != nil && last.rings != nil && last.wasShort && len(last.requests) == 0
 	if mayBegin {
@@ -82,6 +87,9 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 	}
 	if !mayBegin || !begins && !c.seemsToFollow(last) {
 		c.requests, c.arrived, c.begins = slices.Clone(last.requests), last.arrived, last.begins
+		if last.mayHaveEnded && c.rings != nil && last.rings != nil && c.rings.HavePostedSince(last.rings) == proc.Yes {
+			c.requests = nil // it may as well be a new call with the same bytes, so none of them says where it ends
+		}
 		c.buffers = last.buffers
 		c.hinted = f.direct && c.wasShort && c.buffers > 0 && !mayFillPart(len(part.Data), c.buffers)
 		c.match(part.Data)
@@ -156,10 +164,22 @@ func (c *unseenCall) match(data []byte) {
 	c.arrived += uint64(len(data))
 	has := func(w proc.WriteRequest) bool { return w.IsCertain || w.Has(from, data) }
 	ends := func(w proc.WriteRequest) bool { return w.Length() == c.arrived && has(w) }
-	c.proved = slices.ContainsFunc(c.requests, func(w proc.WriteRequest) bool { return !w.ToAnyFile && ends(w) })
-	if c.ended = c.proved || slices.ContainsFunc(c.requests, ends); !c.ended {
-		c.requests = slices.DeleteFunc(c.requests, func(w proc.WriteRequest) bool { return w.Length() <= c.arrived || !has(w) })
+	goesOn := func(w proc.WriteRequest) bool { return w.Length() > c.arrived && has(w) }
+	oneEnds := slices.ContainsFunc(c.requests, ends)
+	c.mayHaveEnded = oneEnds && slices.ContainsFunc(c.requests, func(w proc.WriteRequest) bool { return c.mayBeCutFrom(w, len(data)) && goesOn(w) })
+	c.ended = oneEnds && !c.mayHaveEnded
+	c.proved = c.ended && slices.ContainsFunc(c.requests, func(w proc.WriteRequest) bool { return !w.ToAnyFile && ends(w) })
+	if !c.ended {
+		c.requests = slices.DeleteFunc(c.requests, func(w proc.WriteRequest) bool { return !goesOn(w) })
 	}
+}
+
+// mayBeCutFrom reports whether the kernel could have made a part of that length from a longer request.
+func (c *unseenCall) mayBeCutFrom(w proc.WriteRequest, length int) bool {
+	if !c.file.direct {
+		return !c.wasShort || c.next%uint64(os.Getpagesize()) == 0
+	}
+	return !c.wasShort || w.Buffers() > 1 && mayFillPart(length, w.Buffers())
 }
 
 // A doubt is of a call that has been kept, though it may have been cut short.
