@@ -165,24 +165,26 @@ func (ts *takers) strand(file proc.File) *taker {
 	return t
 }
 
-// suspectStranded is for a mount that finds no notes at all, as in a new container. Any file that
+// suspectStranded is for a mount whose notes may lack some, as in a new container. Any file that
 // is still open on a dead mount may have been locked. One that is silent counts as dead until it answers.
-func (ts *takers) suspectStranded() {
+func (ts *takers) suspectStranded() (found bool) {
 	asked := map[uint64]bool{ts.device: true}
 	proc.AnyoneHas(func(d proc.Descriptor) bool {
 		if asked[d.Device] || d.BlockBytes != client.BlockBytes {
 			return false
 		}
 		t := ts.strand(proc.File{Device: d.Device})
-		unlessStuck(func() bool {
-			if !d.IsDisconnected() {
-				t.Forget()
+		lives := unlessStuck(func() bool {
+			if d.IsDisconnected() {
+				return false
 			}
+			t.Forget()
 			return true
 		}, func() {})()
-		asked[d.Device] = d.IsOpen()
+		asked[d.Device], found = d.IsOpen(), found || !lives
 		return false
 	})
+	return found
 }
 
 func (fs *filesystem) handleBehind(d proc.Descriptor) (handle *client.Handle) {

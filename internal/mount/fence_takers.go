@@ -25,6 +25,9 @@ import (
 // heritableSuffix follows it if the lock belongs to an open file.
 const noteName, heritableSuffix = "v1.%d.%d.%d.%d.%d.%d", ".heritable"
 
+// completeName is that of an empty file among the notes. It says that no mount which had died before they were begun has a file open any longer.
+const completeName = "complete"
+
 // takers keeps an empty file for each holder of a lock, where the next mount at this place will find it.
 //
 // When a mount is restarted its locks go, and "flock LOCK job" goes on by path through the new one, beside the lock's
@@ -64,11 +67,13 @@ func newTakers(point string, device uint64, log *slog.Logger) *takers {
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without /proc no process can be seen either
 	place := sha256.Sum256(append(boot, point...))
 	ts := &takers{device: device, incarnation: incarnation(device), log: log, heirs: heirs{device: device, lost: map[proc.File][]*taker{}}}
-	dir, isNew := mountpoint.NotesDir()
+	dir := mountpoint.NotesDir()
 	if dir == "" {
 		return ts
 	}
 	ts.prefix = filepath.Join(dir, fmt.Sprintf("lock.%x.", place[:8]))
+	complete := filepath.Join(dir, completeName)
+	mayLack := unix.Access(complete, unix.F_OK) != nil
 	notes, _ := filepath.Glob(ts.prefix + "*")
 	for _, note := range notes {
 		t := &taker{note: note, of: ts}
@@ -77,7 +82,7 @@ func newTakers(point string, device uint64, log *slog.Logger) *takers {
 		}
 		// A device number is used again only once nothing is open on it.
 		if t.inode == 0 { // the last mount only had suspicions, which may have ended
-			isNew = true
+			mayLack = true
 		} else if t.device != device && strings.HasSuffix(note, heritableSuffix) && t.isStranded() {
 			ts.strand(t.file())
 		}
@@ -87,8 +92,8 @@ func newTakers(point string, device uint64, log *slog.Logger) *takers {
 		}
 		ts.inherited = append(ts.inherited, t)
 	}
-	if isNew {
-		ts.suspectStranded()
+	if mayLack && !ts.suspectStranded() {
+		_ = unix.Mknod(complete, unix.S_IFREG|0o600, 0) // or else the next mount searches too
 	}
 	ts.heirs.sweep()
 	if len(ts.inherited) > 0 {

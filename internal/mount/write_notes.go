@@ -26,7 +26,7 @@ func NotesOfLosses(note *mountpoint.Note, log *slog.Logger) client.LossNotes {
 func (n lossNotes) Keep(loss client.Unreported) (remove func()) {
 	var file *os.File
 	err := os.ErrNotExist
-	if dir, _ := mountpoint.NotesDir(); dir != "" {
+	if dir := mountpoint.NotesDir(); dir != "" {
 		file, err = os.CreateTemp(dir, n.pattern)
 	}
 	remove = func() {}
@@ -41,7 +41,7 @@ func (n lossNotes) Keep(loss client.Unreported) (remove func()) {
 
 func (n lossNotes) Left() iter.Seq2[client.Unreported, func()] {
 	return func(yield func(client.Unreported, func()) bool) {
-		dir, _ := mountpoint.NotesDir()
+		dir := mountpoint.NotesDir()
 		if dir == "" {
 			return
 		}

@@ -19,25 +19,24 @@ import (
 // notesDirs are where a mount leaves notes for the next at its place. The first that can be used is.
 var notesDirs = []string{"/run/paddock-locks", "/tmp/paddock-locks.0"}
 
-// made has those that this process has had to make.
-var made sync.Map
-
-// NotesDir returns a directory that only root can change, or nothing, and whether this process had to make it, in this call or an earlier one.
-func NotesDir() (_ string, isNew bool) {
+// NotesDir returns a directory that only root can change, or nothing.
+func NotesDir() string {
 	for _, dir := range notesDirs {
-		if os.Mkdir(dir, 0o700) == nil { // what counts is what is there afterwards
-			made.Store(dir, nil)
-		}
-		if _, isNew = made.Load(dir); isOurs(dir) {
-			return dir, isNew
+		_ = os.Mkdir(dir, 0o700) // what counts is what is there afterwards
+		if takeOver(dir) {
+			return dir
 		}
 	}
-	return "", false
+	return ""
 }
 
-func isOurs(dir string) bool {
+// takeOver closes a directory of root's to others. A container's runtime makes its volumes with the mode 755 or 777.
+func takeOver(dir string) bool {
 	var stat syscall.Stat_t
-	return syscall.Lstat(dir, &stat) == nil && stat.Mode == syscall.S_IFDIR|0o700 && stat.Uid == 0 && unix.Access(dir, unix.W_OK) == nil
+	if syscall.Lstat(dir, &stat) != nil || stat.Mode&syscall.S_IFMT != syscall.S_IFDIR || stat.Uid != 0 {
+		return false
+	}
+	return (stat.Mode&0o077 == 0 || os.Chmod(dir, 0o700) == nil) && unix.Access(dir, unix.W_OK) == nil
 }
 
 // ErrRunning means that the last mount's process has not ended.
@@ -76,7 +75,7 @@ func (n *Note) Inherit() (*lease.Predecessor, error) {
 	if n.inherited != nil {
 		return &n.last.Predecessor, nil
 	}
-	i := slices.IndexFunc(notesDirs, isOurs)
+	i := slices.IndexFunc(notesDirs, takeOver)
 	if i < 0 {
 		return nil, nil
 	}
@@ -123,7 +122,7 @@ func (n *Note) Publish(device uint64) error {
 }
 
 func (n *Note) publish() error {
-	dir, _ := NotesDir()
+	dir := NotesDir()
 	if dir == "" {
 		return fmt.Errorf("%s cannot be used", notesDirs[0])
 	}
@@ -138,6 +137,9 @@ func (n *Note) publish() error {
 		return errors.Join(err, file.Close(), os.Remove(file.Name()))
 	}
 	n.file = file
+	if _, err := os.Lstat(notesDirs[0]); err == nil && dir != notesDirs[0] { // which may be a volume, while the other goes with the container
+		return fmt.Errorf("%s is not a directory of root's that can be written", notesDirs[0])
+	}
 	return nil
 }
 
