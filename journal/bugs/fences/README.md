@@ -57,6 +57,7 @@
 - [An automatic restart lifted the hold of a fenced node](a-restart-lifted-the-hold.md)
 - [A fence did the dead node's bookkeeping first](bug-a-fence-did-the-dead-nodes-bookkeeping-first.md)
 - [A mount in a new container suspected no lost lock](bug-a-new-container-suspected-no-lost-lock.md)
+- [A container's volume for notes was ignored, and its second mount suspected nobody](bug-a-volume-for-notes-was-ignored.md)
 
 ## Attempts that failed
 

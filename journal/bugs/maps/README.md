@@ -75,6 +75,7 @@
 - [Delegations did not notice a suspension](bug-delegations-did-not-notice-a-suspension.md)
 - [Guards took a thread for each locked page](bug-guards-took-a-thread-for-each-page.md)
 - [Write-backs that waited for room kept old pages](bug-write-backs-that-waited-for-room-kept-old-pages.md)
+- [Idle threads slowed a map's write-back](bug-idle-threads-slowed-a-write-back.md)
 
 ## Attempts that failed
 
@@ -86,4 +87,3 @@
 ## Open
 
 - [An on-access scanner stalls recalls](open-a-virus-scanner-stalls-recalls.md)
-- [Idle threads slow a map's write-back](open-idle-threads-slow-a-write-back.md)

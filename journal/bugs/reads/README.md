@@ -36,11 +36,8 @@
 - [Any kill dropped the pages of every open input](bug-any-kill-dropped-every-inputs-pages.md)
 - [Each input's recall searched the whole machine](bug-each-inputs-recall-searched-the-machine.md)
 - [Reads of a snapshot lacked the live tree's rules](bug-snapshots-lacked-the-live-trees-rules.md)
+- [A long read beside a truncation had a length that the file never had](bug-a-long-read-beside-a-truncation-was-short.md)
 
 ## Attempts that failed
 
 - [Open: a starved reader of pages may get zeros](open-zeros-for-a-starved-reader.md)
-
-## Open
-
-- [Open: a long read beside a truncation can have a length that the file never had](open-a-long-read-beside-a-truncation-can-be-short.md)

@@ -89,6 +89,7 @@
 - [A rerun through a map never mends a file that a dead node wrote in place](bug-a-rerun-through-a-map-mended-nothing.md)
 - [A restart forgot a write that was refused after a sync](bug-a-restart-forgot-a-refused-write.md)
 - [A copy that failed after a fence did not fail its target](bug-a-copy-after-a-fence-failed-nothing.md)
+- [A ring's finished entry proved that a killed write was whole](bug-a-finished-entry-proved-a-torn-write.md)
 
 ## Attempts that failed
 
