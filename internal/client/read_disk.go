@@ -36,7 +36,7 @@ func (f *file) fetchPart(ctx context.Context, part schema.Piece, keep bool) (*bl
 	var chunks []diskcache.Chunk
 	if c.inputs.disk != nil {
 		chunks = f.diskChunksOf(&part)
-		if data := c.inputs.disk.Get(ctx, chunks); data != nil {
+		if data := c.inputs.disk.Get(ctx, chunks, keep); data != nil {
 			return &block.ReadReply{Data: data}, nil
 		}
 	}

@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	// A read is sequential if it starts within slackBytes of where the last one
-	// ended. The kernel sends several at once, and they may arrive in any order.
+	// A read is sequential if it starts within slackBytes of where the furthest one ended.
 	slackBytes    = 256 << 10
 	maxAheadBytes = 8 << 20
 	maxPrefetches = 64
+	// maxUnread bounds the gaps that are remembered, for a reader that skips a little after each short read.
+	maxUnread = 64
 	// Sequential reads that began in the middle of a file may be of one tile, until they have gone this far.
 	tileBytes = 512 << 10
 	// A handle that is idle for aheadIdle gives back its memory.
@@ -28,19 +29,25 @@ const (
 // nothing here can be stale: after the file has changed, it is merely not asked for.
 type readAhead struct {
 	mu         sync.Mutex
-	began      uint64 // where the sequential reads did
-	next       uint64 // where another would start
-	depth      uint64 // how far ahead to fetch
-	frontier   uint64 // how far that has been done
+	began      uint64  // where the sequential reads did
+	next       uint64  // where the furthest ended
+	unread     []reach // the bytes before that which were passed over, or are being read
+	depth      uint64  // how far ahead to fetch
+	frontier   uint64  // how far that has been done
 	prefetches []*prefetch
 	shared     chunkID // the latest that startShared has asked for
 	idle       *time.Timer
 }
 
+// A reach is the bytes of a file from one offset up to another.
+type reach struct{ from, to uint64 }
+
+func (a reach) overlaps(b reach) bool { return a.from < b.to && b.from < a.to }
+
 type prefetch struct {
-	part schema.Piece
-	end  uint64 // in the file
-	done chan struct{}
+	part  schema.Piece
+	reach // in the file
+	done  chan struct{}
 	// These are guarded by readAhead.mu.
 	bytes   *block.ReadReply // set once they have arrived, until they are dropped
 	dropped bool
@@ -48,25 +55,28 @@ type prefetch struct {
 
 func (p *prefetch) cost() int64 { return int64(p.part.Length) }
 
-// advance notes a read, and fetches what is likely to follow it.
-func (r *readAhead) advance(f *file, offset uint64, length int) {
+// advance notes the start of a read, and fetches what is likely to follow it. The read's end is noted by finish.
+func (r *readAhead) advance(f *file, read reach) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	// A short read at the start may want only a header. A long one is the start of a stream.
-	near := offset == r.next || r.next > 0 && offset+slackBytes >= r.next && offset <= r.next+slackBytes
-	sequential := near && (offset > 0 || length > slackBytes)
-	r.next = offset + uint64(length)
-	if !sequential {
+	if !r.continues(read) {
 		r.reset(f.client)
-		r.began = offset
+		r.began, r.next = read.from, read.to
 		return
 	}
-	for len(r.prefetches) > 0 && r.prefetches[0].end+slackBytes <= offset {
-		r.prefetches[0].drop(f.client)
-		r.prefetches = r.prefetches[1:]
+	if read.to <= r.next {
+		return
 	}
+	r.unread, r.next = append(r.unread, reach{r.next, read.to}), read.to
+	r.unread = slices.DeleteFunc(r.unread[max(len(r.unread)-maxUnread, 0):], func(u reach) bool { return u.to+maxAheadBytes <= read.from })
+	r.prefetches = slices.DeleteFunc(r.prefetches, func(p *prefetch) bool {
+		if p.to+slackBytes <= read.from && !slices.ContainsFunc(r.unread, p.overlaps) {
+			p.drop(f.client)
+		}
+		return p.dropped
+	})
 	streams := r.deepen()
-	r.frontier = max(r.frontier, offset)
+	r.frontier = max(r.frontier, read.from)
 	f.mu.Lock()
 	w, _ := f.windowAt(r.frontier)
 	size := f.attr.Size
@@ -80,6 +90,38 @@ func (r *readAhead) advance(f *file, offset uint64, length int) {
 			return
 		}
 	}
+}
+
+// continues reports whether the read belongs with those before it. The kernel sends several at once, and they may arrive in any order.
+// So one may pass over bytes, as long as those that are still unread are little beside what is fetched ahead, and a later one may come back for them.
+func (r *readAhead) continues(read reach) bool {
+	switch {
+	case slices.ContainsFunc(r.unread, read.overlaps):
+		return true
+	case read.from == 0 && read.to <= slackBytes: // it may want only a header
+		return false
+	case r.next == 0:
+		return read.from == 0
+	case read.from <= r.next+slackBytes:
+		return read.from+slackBytes >= r.next
+	}
+	passedOver := read.from - r.next
+	for _, u := range r.unread {
+		passedOver += u.to - u.from
+	}
+	return passedOver <= r.depth/2
+}
+
+// finish notes that the bytes have been read.
+func (r *readAhead) finish(read reach) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, u := range slices.Backward(r.unread) {
+		if u.overlaps(read) {
+			r.unread = slices.Replace(r.unread, i, i+1, reach{u.from, read.from}, reach{read.to, u.to})
+		}
+	}
+	r.unread = slices.DeleteFunc(r.unread, func(u reach) bool { return u.from >= u.to })
 }
 
 // followsSeek reports whether the latest reads began in the middle of the file.
@@ -109,7 +151,7 @@ func (r *readAhead) start(f *file, extent *schema.Extent, end uint64, keep bool)
 	}
 	end = min(from+uint64(part.Length)-uint64(skip), extent.End())
 	if part, needed := f.unkept(r.startShared(f, extent, part)); needed {
-		p := &prefetch{part: part, end: end, done: make(chan struct{})}
+		p := &prefetch{part: part, reach: reach{from, end}, done: make(chan struct{})}
 		if len(r.prefetches) == maxPrefetches || !c.aheadRoom.TryAcquire(p.cost()) {
 			return false
 		}
@@ -215,7 +257,7 @@ func (r *readAhead) reset(c *Client) {
 	if r.idle != nil {
 		r.idle.Stop()
 	}
-	r.prefetches, r.depth, r.frontier = nil, 0, 0
+	r.prefetches, r.unread, r.depth, r.frontier = nil, r.unread[:0], 0, 0
 }
 
 func (p *prefetch) drop(c *Client) {

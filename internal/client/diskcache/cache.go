@@ -5,6 +5,7 @@
 //
 // Chunks are appended to segments, and the oldest segment is removed to make room. New chunks go to segments that are on probation.
 // One that is read again, or warmed, is copied to a protected segment. Those on probation go first, so a stream flushes nothing that is in use.
+// A protected chunk that is warmed again stays where it is, and is copied only if its segment goes too soon.
 package diskcache
 
 import (
@@ -59,6 +60,8 @@ type Cache struct {
 	places    map[uint64]place
 	shelves   [2]shelf // by class
 	restUntil time.Time
+	// protectedBytes counts all that was ever protected or warmed again. It belongs to run.
+	protectedBytes int64
 }
 
 type write struct {
@@ -124,8 +127,8 @@ func (c *Cache) Close() {
 // Room returns how many bytes can be warmed before the first of them are pushed out.
 func (c *Cache) Room() int64 { return c.limit - c.limit/probationShare - 4*c.segmentBytes() }
 
-// Get returns the chunks' bytes, one after another, or nil unless it has them all.
-func (c *Cache) Get(ctx context.Context, chunks []Chunk) []byte {
+// Get returns the chunks' bytes, one after another, or nil unless it has them all. If they are used, they are protected.
+func (c *Cache) Get(ctx context.Context, chunks []Chunk, used bool) []byte {
 	places := c.find(chunks)
 	if places == nil {
 		return nil
@@ -138,7 +141,7 @@ func (c *Cache) Get(ctx context.Context, chunks []Chunk) []byte {
 		case slot <- struct{}{}:
 			go func() {
 				defer func() { <-c.reads }()
-				read <- c.read(chunks, places)
+				read <- c.read(chunks, places, used)
 			}()
 		case data := <-read:
 			return data
@@ -167,7 +170,7 @@ func (c *Cache) find(chunks []Chunk) (places []place) {
 	return places
 }
 
-func (c *Cache) read(chunks []Chunk, places []place) []byte {
+func (c *Cache) read(chunks []Chunk, places []place, used bool) []byte {
 	length := 0
 	for _, chunk := range chunks {
 		length += int(chunk.Length)
@@ -179,7 +182,7 @@ func (c *Cache) read(chunks []Chunk, places []place) []byte {
 			c.forget(chunks[i:], places[i:]) // their neighbours are suspect too, and are about to be fetched
 			return nil
 		}
-		if all = all[:len(all)+len(data)]; !c.isSafe(chunk) {
+		if all = all[:len(all)+len(data)]; used && !c.isSafe(chunk) {
 			c.offer(chunk, data, protected)
 		}
 	}
@@ -190,7 +193,7 @@ func (c *Cache) forget(chunks []Chunk, places []place) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, chunk := range chunks {
-		if c.places[chunk.Key] == places[i] {
+		if c.places[chunk.Key].segment == places[i].segment {
 			delete(c.places, chunk.Key)
 		}
 	}
@@ -214,7 +217,7 @@ func (c *Cache) offer(chunk Chunk, data []byte, to class) {
 	}
 }
 
-// Warm returns once the chunk has been written where no stream flushes it.
+// Warm returns once the chunk is where no stream flushes it. It stays until Room more bytes have been protected.
 func (c *Cache) Warm(ctx context.Context, chunk Chunk, data []byte) error {
 	if err := c.queued.Acquire(ctx, int64(len(data))); err != nil {
 		return err

@@ -56,7 +56,7 @@ func held(t *testing.T, c *Cache, from, to int) (count int) {
 	for n := from; n < to; n++ {
 		chunk, want := chunkOf(n)
 		if places := c.find([]Chunk{chunk}); places != nil {
-			if got := c.read([]Chunk{chunk}, places); bytes.Equal(got, want) {
+			if got := c.read([]Chunk{chunk}, places, true); bytes.Equal(got, want) {
 				count++
 			} else if got != nil {
 				t.Fatalf("chunk %d has wrong bytes", n)
@@ -93,6 +93,40 @@ func TestAStreamFlushesNeitherWhatIsReadAgainNorWhatIsWarmed(t *testing.T) {
 	}
 }
 
+func TestAllThatFitsStaysWarmWhereverItLay(t *testing.T) {
+	c := open(t, t.TempDir())
+	room := int(c.Room() / chunkBytes)
+	warm := func(from, to int) {
+		for n := from; n < to; n++ {
+			if chunk, data := chunkOf(n); c.Warm(t.Context(), chunk, data) != nil {
+				t.Fatal("a chunk was not warmed")
+			}
+		}
+	}
+	add(t, c, 9000, 9000+room)
+	warm(0, room)
+	written := c.shelves[protected].next
+	if warm(0, room); c.shelves[protected].next != written {
+		t.Error("what was warm was written again")
+	}
+	for round := 1; round <= 4; round++ {
+		common, fresh := room/3, round*1000
+		warm(common, 2*common)
+		warm(fresh, fresh+room-common)
+		for _, span := range [][2]int{{common, 2 * common}, {fresh, fresh + room - common}} {
+			for n := span[0]; n < span[1]; n++ {
+				chunk, want := chunkOf(n)
+				if places := c.find([]Chunk{chunk}); places == nil || !bytes.Equal(c.read([]Chunk{chunk}, places, false), want) {
+					t.Fatalf("chunk %d is gone in round %d", n, round)
+				}
+			}
+		}
+		if used := c.shelves[probation].bytes + c.shelves[protected].bytes; used > MinBytes {
+			t.Fatalf("it takes %d bytes of %d", used, MinBytes)
+		}
+	}
+}
+
 func TestDamageCostsOnlyTheDamagedChunks(t *testing.T) {
 	dir := t.TempDir()
 	c := open(t, dir)
@@ -125,7 +159,7 @@ func TestADiskThatHangsIsLeftAlone(t *testing.T) {
 		c.reads <- struct{}{}
 	}
 	chunk, _ := chunkOf(0)
-	if c.Get(t.Context(), []Chunk{chunk}) != nil || c.restUntil.Equal(time.Time{}) {
+	if c.Get(t.Context(), []Chunk{chunk}, true) != nil || c.restUntil.Equal(time.Time{}) {
 		t.Error("the read was not given up")
 	}
 }

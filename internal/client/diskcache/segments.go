@@ -46,8 +46,10 @@ type shelf struct {
 }
 
 type place struct {
-	segment *segment
-	offset  uint32
+	segment        *segment
+	offset, length uint32
+	// warmUntil is the value of Cache.protectedBytes up to which the chunk must be kept.
+	warmUntil int64
 }
 
 func (s *segment) bytes() int64 { return s.dataBytes + entryBytes*int64(len(s.keys)) }
@@ -114,33 +116,61 @@ func (c *Cache) loadSegment(s *segment) {
 
 // note needs mu.
 func (c *Cache) note(s *segment, key uint64, length uint32) {
-	c.places[key] = place{s, uint32(s.dataBytes)}
+	c.places[key] = place{s, uint32(s.dataBytes), length, c.places[key].warmUntil}
 	s.keys, s.dataBytes = append(s.keys, key), s.dataBytes+int64(length)
 }
 
-// store appends a chunk. If the disk is full, it gives up the oldest segment, so that later chunks find room.
+// store keeps a chunk. If the disk is full, it gives up the oldest segment, so that later chunks find room.
 func (c *Cache) store(w write) error {
-	if w.class == protected && c.isSafe(w.Chunk) {
+	isWarmed := w.done != nil
+	if !isWarmed && w.class == protected && c.isSafe(w.Chunk) {
+		return nil
+	}
+	if w.class == protected {
+		c.protectedBytes += int64(len(w.data))
+	}
+	if isWarmed && c.keepWarm(w.Key) {
 		return nil
 	}
 	c.makeRoom(int64(len(w.data)) + entryBytes)
-	s, err := c.openSegment(w.class)
-	if err == nil {
-		_, err = s.data.WriteAt(w.data, s.dataBytes)
-	}
-	if err == nil {
-		_, err = s.index.WriteAt(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, w.Key), w.Length), entryBytes*int64(len(s.keys)))
-	}
+	err := c.append(w.class, w.Key, w.data)
 	if errors.Is(err, syscall.ENOSPC) {
 		c.evict()
+	}
+	if err == nil && isWarmed {
+		c.keepWarm(w.Key)
+	}
+	return err
+}
+
+// keepWarm reports false unless the chunk is protected.
+func (c *Cache) keepWarm(key uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p, has := c.places[key]
+	if !has || p.segment.class != protected {
+		return false
+	}
+	p.warmUntil = c.protectedBytes + c.Room()
+	c.places[key] = p
+	return true
+}
+
+func (c *Cache) append(to class, key uint64, data []byte) error {
+	s, err := c.openSegment(to)
+	if err == nil {
+		_, err = s.data.WriteAt(data, s.dataBytes)
+	}
+	if err == nil {
+		_, err = s.index.WriteAt(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, key), uint32(len(data))), entryBytes*int64(len(s.keys)))
 	}
 	if err != nil {
 		return err
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.note(s, w.Key, w.Length)
-	c.shelves[w.class].bytes += int64(len(w.data)) + entryBytes
+	c.note(s, key, uint32(len(data)))
+	c.shelves[to].bytes += int64(len(data)) + entryBytes
 	return nil
 }
 
@@ -170,8 +200,9 @@ func (c *Cache) openSegment(of class) (_ *segment, err error) {
 	return s, nil
 }
 
+// makeRoom leaves a segment's worth for what an eviction copies.
 func (c *Cache) makeRoom(bytes int64) {
-	for c.shelves[probation].bytes+c.shelves[protected].bytes+bytes > c.limit {
+	for c.shelves[probation].bytes+c.shelves[protected].bytes+bytes > c.limit-c.segmentBytes() {
 		c.evict()
 	}
 }
@@ -187,13 +218,30 @@ func (c *Cache) evict() {
 	s := shelf.segments[0]
 	c.mu.Lock()
 	shelf.segments, shelf.bytes = shelf.segments[1:], shelf.bytes-s.bytes()
+	c.mu.Unlock()
 	for _, key := range s.keys {
-		if c.places[key].segment == s {
-			delete(c.places, key)
+		c.rescueOrForget(s, key)
+	}
+	c.removeFiles(s)
+}
+
+// rescueOrForget copies a chunk out of a segment that is about to go, if it is still to be warm. Its next reader checks the bytes.
+func (c *Cache) rescueOrForget(s *segment, key uint64) {
+	c.mu.Lock()
+	p := c.places[key]
+	c.mu.Unlock()
+	if p.segment != s {
+		return
+	}
+	if p.warmUntil > c.protectedBytes {
+		data := make([]byte, p.length)
+		if _, err := s.data.ReadAt(data, int64(p.offset)); err == nil && c.append(protected, key, data) == nil {
+			return
 		}
 	}
-	c.mu.Unlock()
-	c.removeFiles(s)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.places, key)
 }
 
 // removeFiles ignores errors. What stays is found by the next mount.

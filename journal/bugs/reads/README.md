@@ -1,5 +1,7 @@
 # Bugs: reads
 
+- [A warm evicted part of what it named](bug-a-warm-evicted-what-it-named.md)
+- [Reads that arrived swapped passed for a seek](bug-swapped-reads-passed-for-a-seek.md)
 - [A closed handle shrank the kernel's size](bug-a-closed-handle-shrank-the-kernels-size.md)
 - [A follower of a log read zeros, before Linux 6.6](bug-a-follower-read-zeros-on-older-kernels.md)
 - [A read of many extents starved beside writers](bug-a-fragmented-read-starved-beside-writers.md)
