@@ -14,13 +14,15 @@ import (
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/net/witness"
+	"github.com/paddockfs/paddock/internal/store/host"
 )
 
 // A marginStatus says how much more can go wrong.
 type marginStatus struct {
 	// Every file stays readable through any DataFailures more of block servers, or of their whole failure domains.
 	DataFailures int `json:"data_failures"`
-	// Every partition keeps a majority through any MetadataFailures more of metadata servers.
+	// Every partition can elect a leader and commit through any MetadataFailures more of metadata servers.
 	MetadataFailures int `json:"metadata_failures"`
 	// SafeToStop has the servers of which any one can be stopped, with that still so. Needed has the others that are up.
 	SafeToStop []string `json:"safe_to_stop"`
@@ -40,33 +42,38 @@ func (s *status) marginWith(data *arena.Margin) *marginStatus {
 	if data == nil || s.Leader == "" {
 		return nil
 	}
-	isSound, isNeeded := map[string]bool{}, map[string]bool{}
+	var blocksUp []string
 	for _, server := range s.Servers {
-		isSound[server.Name] = server.Up && !server.CatchingUp && !server.Hung && !server.NoteHung && !server.Full && len(server.Awaits) == 0
-	}
-	m := &marginStatus{DataFailures: data.Failures, MetadataFailures: len(s.Servers), CopySets: data.Sets, SafeToStop: []string{}, Needed: []string{}}
-	for _, p := range s.Partitions {
-		spare := -(len(p.Replicas)/2 + 1)
-		for _, name := range p.Replicas {
-			if isSound[name] {
-				spare++
-			}
-		}
-		m.MetadataFailures = min(m.MetadataFailures, max(spare, 0))
-		for _, name := range p.Replicas {
-			isNeeded[name] = isNeeded[name] || spare < 0 || spare == 0 && isSound[name]
+		if server.Role == cluster.RoleBlock && server.Up {
+			blocksUp = append(blocksUp, server.Addr)
 		}
 	}
+	metadata := s.views.Margin(blocksUp)
+	m := &marginStatus{DataFailures: min(data.Failures, metadata.BlockFailures), MetadataFailures: metadata.Failures, CopySets: data.Sets, SafeToStop: []string{}, Needed: []string{}}
 	for _, server := range s.Servers {
 		switch {
 		case !server.Up:
-		case server.Role == cluster.RoleMeta && !isNeeded[server.Name], slices.Contains(data.SafeToStop, server.Name):
+		case !metadata.Needs(server.Addr) && (server.Role == cluster.RoleMeta || slices.Contains(data.SafeToStop, server.Name)):
 			m.SafeToStop = append(m.SafeToStop, server.Name)
 		default:
 			m.Needed = append(m.Needed, server.Name)
 		}
 	}
 	return m
+}
+
+// assumeSeats gives each server of level 1, which does not name its witnesses, the worst that it may have.
+func assumeSeats(views host.Views, config *cluster.Config) {
+	for addr, view := range views {
+		if view.Seats != nil {
+			continue
+		}
+		self := cluster.Server{Name: view.MemberAt(addr).Name, Addr: addr}
+		if i := slices.IndexFunc(config.Meta, func(s cluster.Server) bool { return s.Name == self.Name }); i >= 0 {
+			self = config.Meta[i]
+		}
+		view.Seats = &witness.Seats{Peers: [][]string{views.WorstPeers(addr)}, Blocks: blockWitnesses(config), Spread: spreadWitnesses(config), Neighbours: blockServersNear(self, config)}
+	}
 }
 
 func (m *marginStatus) describe(w io.Writer) {

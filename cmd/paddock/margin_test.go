@@ -1,29 +1,62 @@
 package main
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/paddockfs/paddock/internal/cluster"
 	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/store/host"
 )
 
-func TestTheMarginCountsOnlyServersThatHaveCaughtUp(t *testing.T) {
-	s := &status{Leader: "meta1", Partitions: []partitionStatus{{Replicas: []string{"meta1", "meta2", "meta3"}}}}
-	for _, name := range []string{"meta1", "meta2", "meta3", "meta4"} {
-		s.Servers = append(s.Servers, serverStatus{Name: name, Role: cluster.RoleMeta, Up: true})
+// surveyed returns the status of servers of level 1, which do not name their witnesses. The first three hold the one partition.
+func surveyed(metas, blocks, behind, down []string) *status {
+	s, config := &status{Leader: "meta1", views: host.Views{}}, &cluster.Config{}
+	view := store.Status{Partitions: []store.PartitionStatus{{Replicas: metas[:3]}}}
+	for _, name := range slices.Concat(metas, blocks) {
+		server := serverStatus{Name: name, Addr: name, Role: cluster.RoleBlock, Up: !slices.Contains(down, name)}
+		if slices.Contains(blocks, name) {
+			config.Block = append(config.Block, cluster.Server{Name: name, Addr: name, Domain: name})
+		} else {
+			server.Role = cluster.RoleMeta
+			view.Members = append(view.Members, store.MemberStatus{Name: name, Addr: name, Up: server.Up, CatchingUp: slices.Contains(behind, name)})
+		}
+		s.Servers = append(s.Servers, server)
 	}
-	s.Servers = append(s.Servers, serverStatus{Name: "block1", Role: cluster.RoleBlock, Up: true}, serverStatus{Name: "block2", Role: cluster.RoleBlock, Up: true})
-	expect := func(data arena.Margin, want string) {
-		t.Helper()
-		var got strings.Builder
-		if s.marginWith(&data).describe(&got); got.String() != "Margin: file data survives "+want+"\n" {
-			t.Errorf("status says %q, and not %q", got.String(), want)
+	for _, m := range view.Members {
+		if m.Up {
+			s.views[m.Addr] = new(view)
 		}
 	}
-	expect(arena.Margin{Failures: 1, SafeToStop: []string{"block1", "block2"}}, "1 more failure, and metadata 1; it is safe to stop any one server")
-	s.Servers[2].CatchingUp = true
-	expect(arena.Margin{SafeToStop: []string{"block2"}}, "0 more failures, and metadata 0; it is safe to stop any one server but meta1, meta2, block1")
-	s.Servers[1].Up, s.Servers[3].Up = false, false
-	expect(arena.Margin{}, "0 more failures, and metadata 0; it is safe to stop no server")
+	assumeSeats(s.views, config)
+	return s
+}
+
+func TestTheMarginCountsOnlyServersThatHaveCaughtUpAndCanAttest(t *testing.T) {
+	const two, five = "block1 block2", "block1 block2 block3 block4 block5"
+	for _, row := range []struct {
+		metas        int
+		blocks       string
+		behind, down string
+		dataFailures int
+		spareCopies  string
+		want         string
+	}{
+		{4, two, "", "", 1, two, "1 more failure, and metadata 1; it is safe to stop any one server"},
+		{4, two, "meta3", "", 0, "block2", "0 more failures, and metadata 0; it is safe to stop any one server but meta1, meta2, block1"},
+		{4, two, "meta3", "meta2 meta4", 0, "", "0 more failures, and metadata 0; it is safe to stop no server"},
+		{3, five, "", "block1 block2 block3", 1, five, "1 more failure, and metadata 0; it is safe to stop any one server but meta1, meta2, meta3"},
+		{3, five, "", "meta3 block1", 1, five, "1 more failure, and metadata 0; it is safe to stop any one server but meta1, meta2"},
+		{3, five, "", "meta3 block1 block2", 1, five, "0 more failures, and metadata 0; it is safe to stop no server"},
+	} {
+		metas := []string{"meta1", "meta2", "meta3", "meta4"}[:row.metas]
+		s := surveyed(metas, strings.Fields(row.blocks), strings.Fields(row.behind), strings.Fields(row.down))
+		var got strings.Builder
+		s.marginWith(&arena.Margin{Failures: row.dataFailures, SafeToStop: strings.Fields(row.spareCopies)}).describe(&got)
+		if got.String() != "Margin: file data survives "+row.want+"\n" {
+			t.Errorf("with %+v, status says %q", row, got.String())
+		}
+	}
 }

@@ -20,6 +20,13 @@ import (
 // The first few block servers are witnesses to the metadata servers' disks. So are those that spreadWitnesses chooses.
 const maxBlockWitnesses = 5
 
+func blockWitnesses(config *cluster.Config) (addrs []string) {
+	for _, s := range config.Block[:min(len(config.Block), maxBlockWitnesses)] {
+		addrs = append(addrs, s.Addr)
+	}
+	return addrs
+}
+
 func newMetaCommand() *cobra.Command {
 	var (
 		s      server
@@ -53,9 +60,7 @@ func newMetaCommand() *cobra.Command {
 				for _, founder := range s.config.Meta {
 					config.Founders = append(config.Founders, store.Member{Name: founder.Name, Addr: founder.Addr})
 				}
-				for _, witness := range s.config.Block[:min(len(s.config.Block), maxBlockWitnesses)] {
-					config.BlockServers = append(config.BlockServers, witness.Addr)
-				}
+				config.BlockServers = blockWitnesses(s.config)
 				config.SpreadBlockServers, config.NearBlockServers = spreadWitnesses(s.config), blockServersNear(self, s.config)
 				if s.metrics != nil {
 					s.metrics.MustRegister(&healthCollector{console: newConsole(s.config, s.network)})

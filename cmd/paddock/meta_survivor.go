@@ -32,7 +32,7 @@ func (c *console) openBlockServers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, survivorTimeout)
 	defer cancel()
 	for addr, view := range views {
-		if err := c.nameSurvivor(ctx, memberAt(view, addr).Name, addr); err != nil {
+		if err := c.nameSurvivor(ctx, view.MemberAt(addr).Name, addr); err != nil {
 			fmt.Fprintf(os.Stderr, "Block servers that start may admit nobody until a second metadata server runs, if only on an empty directory: %v\n", err)
 		}
 	}

@@ -18,6 +18,8 @@ import (
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
+	"github.com/paddockfs/paddock/internal/store/host"
+	"github.com/paddockfs/paddock/internal/store/host/roster"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -57,6 +59,7 @@ type status struct {
 	heldUp        string
 	// fleet is the leader's account of the block servers, if it gave one.
 	fleet *arena.Status
+	views host.Views
 	// FoundLoss says that a scrub has found files that have lost data. Only "paddock status" asks.
 	FoundLoss bool `json:"found_loss,omitempty"`
 	// Backup is the open one, if there is any. Only "paddock status" asks.
@@ -123,6 +126,8 @@ type serverStatus struct {
 	// Awaits names the witnesses that keep a metadata server's start, or its changes, waiting.
 	Awaits     []string `json:"awaits,omitempty"`
 	standingBy bool
+	// stranded is as in store.Status.
+	stranded bool
 	// Only block servers have these.
 	UsedBytes     uint64 `json:"used_bytes,omitempty"`
 	CapacityBytes uint64 `json:"capacity_bytes,omitempty"`
@@ -192,13 +197,13 @@ func (c *console) survey(ctx context.Context) *status {
 	return s
 }
 
-// settled surveys again, for a moment, while every server answers and yet some are said to be catching up.
+// settled surveys again, for a moment, while every server answers and yet some are said to be catching up, or are not heard.
 // It takes no longer than one survey may.
 func settled(ctx context.Context, survey func(context.Context) *status) *status {
 	began, s := time.Now(), survey(ctx)
 	ctx, cancel := context.WithDeadline(ctx, began.Add(leaderTimeout+memberTimeout))
 	defer cancel()
-	for s.allAnswer() && len(s.CatchingUp) > 0 && time.Since(began) < settlingTime && wait.For(ctx, 200*time.Millisecond) {
+	for s.allAnswer() && len(s.CatchingUp)+len(s.views.Cuts()) > 0 && time.Since(began) < settlingTime && wait.For(ctx, 200*time.Millisecond) {
 		if next := survey(ctx); ctx.Err() == nil {
 			s = next
 		}
@@ -253,11 +258,13 @@ func (c *console) askMembers(ctx context.Context, s *status) {
 		s.Partitions = append(s.Partitions, partitionStatus{ID: id, Replicas: []string{}})
 	}
 	views := c.memberViews(ctx)
+	assumeSeats(views, c.config)
+	s.views = views
 	var newest *store.Status
 	for addr, view := range views {
 		for id, p := range view.Partitions[:min(len(view.Partitions), len(s.Partitions))] {
 			known := &s.Partitions[id]
-			leads := p.Leader != "" && memberAt(view, addr).Name == p.Leader
+			leads := p.Leader != "" && view.MemberAt(addr).Name == p.Leader
 			if len(p.Replicas) == 0 || p.Term < known.term || p.Term == known.term && known.Leader != "" && !leads {
 				continue
 			}
@@ -279,6 +286,7 @@ func (c *console) askMembers(ctx context.Context, s *status) {
 		mayHold := func(p partitionStatus) bool { return len(p.Replicas) == 0 || slices.Contains(p.Replicas, m.Name) }
 		drained := m.Draining && !slices.ContainsFunc(s.Partitions, mayHold)
 		server := serverStatus{Name: m.Name, Role: cluster.RoleMeta, Addr: m.Addr, CatchingUp: !m.Lost && !drained, Draining: m.Draining, Lost: m.Lost}
+		server.stranded = slices.Contains(newest.Stranded, m.Name)
 		if view := views[m.Addr]; view != nil {
 			own := ownWord(view, m.Name)
 			server.Up, server.CatchingUp, server.Full, server.NoteHung = true, m.CatchingUp || own.CatchingUp, own.Full, own.NoteHung
@@ -312,15 +320,6 @@ func ownWord(view *store.Status, name string) store.MemberStatus {
 	return store.MemberStatus{CatchingUp: true}
 }
 
-func memberAt(view *store.Status, addr string) store.MemberStatus {
-	for _, m := range view.Members {
-		if m.Addr == addr {
-			return m
-		}
-	}
-	return store.MemberStatus{}
-}
-
 // hearOfOthers reports whether any server hears from one that has yet to answer.
 func hearOfOthers(views map[string]*store.Status, answered map[string]bool) bool {
 	for _, view := range views {
@@ -332,7 +331,7 @@ func hearOfOthers(views map[string]*store.Status, answered map[string]bool) bool
 }
 
 // memberViews asks the founders, and every other metadata server that they name. Its keys are addresses.
-func (c *console) memberViews(ctx context.Context) map[string]*store.Status {
+func (c *console) memberViews(ctx context.Context) host.Views {
 	ctx, cancel := context.WithTimeout(ctx, slowMemberTimeout)
 	defer cancel()
 	type answer struct {
@@ -403,6 +402,12 @@ func (c *console) diagnose(s *status, leaderErr error) {
 		case server.CatchingUp:
 			report("%s is catching up. Wait for it before you stop another server.", server.Name)
 		}
+		if server.stranded {
+			report("The replicas of %s are not rebuilt: %v.", server.Name, roster.ErrNoRoom)
+		}
+	}
+	for _, cut := range s.views.Cuts() {
+		report("%s answers, but it and %s do not hear each other. Look at the network and the firewalls between them.", cut.Server, english.OxfordWordSeries(cut.From, "and"))
 	}
 	s.Problems = append(s.Problems, slices.Concat(blockDomainProblems(s.fleet, s.Servers), metaDomainProblems(c.config, s))...)
 	s.Problems = append(s.Problems, s.stuckFences()...)

@@ -44,11 +44,12 @@ func (s *Store) grown(r *roster.Roster, status *Status) (_ *roster.Roster, heldU
 	if why := cmp.Or(unfitServer(status), unheardServer(r, status)); why != "" {
 		return r, why
 	}
+	room := status.Room()
 	for next := range r.Growths() {
-		next = s.separated(next)
-		if name := status.OverfilledBy(next); name != "" {
+		next = s.separated(next, room)
+		if name := room.OverfilledBy(next); name != "" {
 			heldUp = name + " lacks room for twice the metadata that it would be given"
-		} else if s.config.DomainOf != nil && next.Endangers(s.separated(r), s.config.DomainOf) {
+		} else if s.config.DomainOf != nil && next.Endangers(s.separated(r, room), s.config.DomainOf) {
 			heldUp = "one failure domain would have a majority of them; add a metadata server in another"
 		} else {
 			return next, heldUp
@@ -58,13 +59,13 @@ func (s *Store) grown(r *roster.Roster, status *Status) (_ *roster.Roster, heldU
 }
 
 // sparing is the roster that a drain starts from. Of an even number of replicas one failure domain may have half, and then fewer are safer.
-func (s *Store) sparing(r *roster.Roster, name string) *roster.Roster {
+func (s *Store) sparing(r *roster.Roster, name string, room *roster.Room) *roster.Roster {
 	spared := r.Sparing(name, s.config.Replicas)
 	if spared == r || s.config.DomainOf == nil {
 		return spared
 	}
 	for sized := spared; sized.Replicas() >= max(s.config.Replicas, 3); sized = sized.Thinned() {
-		if next, err := s.rosterWith(sized, roster.Server{Name: name, Draining: true}); err == nil && !next.Endangers(r, s.config.DomainOf) {
+		if next, err := s.rosterWith(sized, roster.Server{Name: name, Draining: true}, room); err == nil && !next.Endangers(r, s.config.DomainOf) {
 			return sized
 		}
 	}
@@ -94,6 +95,9 @@ func (s *Store) status(ctx context.Context) (*Status, error) {
 	}
 	status, err := s.host.Status(ctx)
 	if err == nil {
+		if stranded := s.stranded.Load(); stranded != nil {
+			status.Stranded = *stranded
+		}
 		var next *roster.Roster
 		next, status.GrowthHeldUp = s.grown(r, status)
 		status.Moves += (next.Replicas() - r.Replicas()) * len(status.Partitions)

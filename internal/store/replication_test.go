@@ -260,6 +260,7 @@ func TestALearnerThatLeavesAndRejoinsDuringItsSnapshotCatchesUp(t *testing.T) {
 		leaver := c.except(leader)[0]
 		c.start(learner)
 		c.must(c.changeServers(AddServer, learner))
+		c.eventually("the leader heard the new server", func() bool { return c.status(leader).MemberAt(learner.name).Up })
 		c.awaitHealth()
 		c.net.Delay(leader.name, learner.name, 200*time.Millisecond)
 		c.must(c.changeServers(DrainServer, leaver))

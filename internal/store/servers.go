@@ -116,6 +116,10 @@ func (l *leader) serveChangeServers(_ context.Context, c *ServerChange) (*wire.E
 	if err != nil {
 		return nil, err
 	}
+	room := status.Room()
+	if _, isKnown := room.Spare[c.Name]; c.Action == AddServer && !isKnown {
+		l.askForRoom(c, room)
+	}
 	return nil, l.store.changeRoster(l.ctx, func(r *roster.Roster) (*roster.Roster, error) {
 		at := slices.IndexFunc(r.Servers, func(s roster.Server) bool { return s.Name == c.Name })
 		if at < 0 && c.Action != AddServer {
@@ -127,14 +131,29 @@ func (l *leader) serveChangeServers(_ context.Context, c *ServerChange) (*wire.E
 		}
 		sized := r
 		if c.Action == DrainServer {
-			sized = l.store.sparing(r, c.Name)
+			sized = l.store.sparing(r, c.Name, room)
 		}
 		server, err := c.apply(was, sized, status)
 		if err != nil || server == was {
 			return r, err
 		}
-		return l.store.rosterWith(sized, server)
+		// A new server's room goes first to the replicas that wait for it. A share of the others' would keep those out of the same partitions.
+		if stranded := l.store.stranded.Load(); c.Action == AddServer && stranded != nil {
+			if next, err := l.store.rosterWith(sized.Losing(*stranded), server, room); err == nil {
+				return next, nil
+			}
+		}
+		return l.store.rosterWith(sized, server, room)
 	})
+}
+
+// askForRoom notes what a new server can spare, since it sends no reports yet. One that does not answer is added all the same.
+func (l *leader) askForRoom(c *ServerChange, room *roster.Room) {
+	ctx, cancel := context.WithTimeout(l.ctx, rollCallPause)
+	defer cancel()
+	if status, err := GetStatus.Call(ctx, l.store.config.Pool.To(c.Addr), &wire.Empty{}); err == nil && status.Seats != nil {
+		room.Spare[c.Name] = status.SpareBytes
+	}
 }
 
 // apply returns the server's next entry in the roster, or the reason why that would be unsafe.

@@ -46,6 +46,8 @@ type Store struct {
 	nonce atomic.Uint64
 	// mirrored is the bytes that all the leaders have in mirrors.
 	mirrored atomic.Int64
+	// stranded is as in Status.
+	stranded atomic.Pointer[[]string]
 
 	conflicts, crossings prometheus.Counter
 }

@@ -164,3 +164,24 @@ func (c *Cluster) expectOnly(report *check.Report, planted []check.Kind) {
 		}
 	}
 }
+
+func (c *Cluster) dirsInEachPartition(m *Mount, prefix string) []string {
+	c.Helper()
+	dirs := make([]string, c.Shape.Partitions)
+	for i, found := 0, 0; found < len(dirs); i++ {
+		dir := fmt.Sprint(prefix, i)
+		c.Must(m.Mkdir(dir))
+		if p := c.inodeOf(m, dir).Partition(); dirs[p] == "" {
+			dirs[p] = dir
+			found++
+		}
+	}
+	return dirs
+}
+
+func (c *Cluster) inodeOf(m *Mount, name string) paddock.Inode {
+	c.Helper()
+	inode, err := m.kernel.Load().walk(name)
+	c.Must(err)
+	return inode
+}

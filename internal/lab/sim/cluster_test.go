@@ -49,27 +49,6 @@ func (c *Cluster) publishEverywhere(m *Mount, prefix string) (names []string) {
 	return names
 }
 
-func (c *Cluster) dirsInEachPartition(m *Mount, prefix string) []string {
-	c.Helper()
-	dirs := make([]string, c.Shape.Partitions)
-	for i, found := 0, 0; found < len(dirs); i++ {
-		dir := fmt.Sprint(prefix, i)
-		c.Must(m.Mkdir(dir))
-		if p := c.inodeOf(m, dir).Partition(); dirs[p] == "" {
-			dirs[p] = dir
-			found++
-		}
-	}
-	return dirs
-}
-
-func (c *Cluster) inodeOf(m *Mount, name string) paddock.Inode {
-	c.Helper()
-	inode, err := m.kernel.Load().walk(name)
-	c.Must(err)
-	return inode
-}
-
 // arenaOf returns the arena that holds the start of a file.
 func (c *Cluster) arenaOf(m *Mount, name string) paddock.ArenaID {
 	c.Helper()

@@ -233,7 +233,7 @@ type sizedFS struct {
 }
 
 func (fs sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	free := fs.bytes / 2
+	free := fs.bytes
 	if fs.tight.Load() {
 		free = fs.bytes/4 + 1
 		parts, _ := storedisk.Backups(storedisk.Config{FS: fs.FS, Dir: "store"})

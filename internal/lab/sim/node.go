@@ -63,6 +63,12 @@ func Names[T anyNode](list []T) (names []string) {
 	return names
 }
 
+func (n *Node) isDown() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.life == nil
+}
+
 func (n *Node) start() {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -72,6 +72,8 @@ const (
 	Compaction Mix = "compaction"
 	// Features adds a show, with some of the trash, ACLs, snapshots, a backup and small disks.
 	Features Mix = "features"
+	// Margins stops whatever status calls safe to stop, for as long as there is any.
+	Margins Mix = "margins"
 )
 
 // Play runs the seed's schedule, and hands its record to judge, outside the bubble.
@@ -93,6 +95,9 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 			mix = Backups
 		}
 		t.Logf("{keep:%v ACL:%t backup:%t}", show.keep, show.hasACL, show.hasBackup)
+	case Margins:
+		playMargins(t, random, shape)
+		return
 	case Anything, Fences, Rollbacks, Backups:
 	case FixedSets:
 		shape.putOnSets()

@@ -32,9 +32,3 @@ func (p *Panel) isConclusive(answered map[string]bool, mark uint64) bool {
 	}
 	return p.isQuorum(believed)
 }
-
-// hasLeftDomain reports whether a witness that is no neighbour has the mark, if any of those is none.
-func (r *Recorder) hasLeftDomain(witnesses []string, has func(addr string) bool) bool {
-	others := slices.DeleteFunc(witnesses, func(addr string) bool { return slices.Contains(r.Neighbours, addr) })
-	return len(others) == 0 || slices.ContainsFunc(others, has)
-}

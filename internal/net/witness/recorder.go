@@ -21,14 +21,9 @@ const callTimeout = 10 * time.Second
 //
 // A Recorder is for one goroutine.
 type Recorder struct {
-	// Neighbours are as in the Panel.
-	Neighbours []string
-
-	own    *Witness
-	pool   *wire.Pool
-	name   string
-	blocks []string
-	spread []string
+	own  *Witness
+	pool *wire.Pool
+	name string
 
 	// has is the highest mark that each witness has recorded, by address.
 	has     map[string]uint64
@@ -39,15 +34,12 @@ type Recorder struct {
 	end     context.CancelFunc
 }
 
-// NewRecorder returns a recorder for the named server, given its own witness and the addresses of the block servers.
-func NewRecorder(own *Witness, pool *wire.Pool, name string, blocks []string) *Recorder {
-	r := &Recorder{own: own, pool: pool, name: name, blocks: blocks, has: map[string]uint64{}, calling: map[string]bool{}, answers: make(chan answer)}
+// NewRecorder returns a recorder for the named server, given its own witness.
+func NewRecorder(own *Witness, pool *wire.Pool, name string) *Recorder {
+	r := &Recorder{own: own, pool: pool, name: name, has: map[string]uint64{}, calling: map[string]bool{}, answers: make(chan answer)}
 	r.life, r.end = context.WithCancel(context.Background())
 	return r
 }
-
-// AlsoSeat names a second choice of block servers, as in the Panel. Half of either fills their seat.
-func (r *Recorder) AlsoSeat(blocks []string) { r.spread = blocks }
 
 // Close ends the calls that are still open.
 func (r *Recorder) Close() {
@@ -58,10 +50,10 @@ func (r *Recorder) Close() {
 // Record returns nothing once enough witnesses have the mark, which must be on this server's disk already.
 // If ctx ends first, it returns the addresses of those that lack it. Half of any one seating of peers is enough,
 // so the Panel of a start that lacks the mark must have them all.
-func (r *Recorder) Record(ctx context.Context, mark uint64, seatings ...[]string) (missing []string) {
+func (r *Recorder) Record(ctx context.Context, mark uint64, seats *Seats) (missing []string) {
 	has := func(addr string) bool { return r.has[addr] >= mark }
-	for !r.isEnough(seatings, has) {
-		missing = slices.DeleteFunc(union(slices.Concat(seatings...), r.blocks, r.spread), has)
+	for !seats.Attest(has) {
+		missing = slices.DeleteFunc(union(slices.Concat(seats.Peers...), seats.Blocks, seats.Spread), has)
 		for _, addr := range missing {
 			if !r.calling[addr] {
 				r.calling[addr] = true
@@ -82,13 +74,6 @@ func (r *Recorder) Record(ctx context.Context, mark uint64, seatings ...[]string
 	return nil
 }
 
-func (r *Recorder) isEnough(seatings [][]string, has func(addr string) bool) bool {
-	return slices.ContainsFunc(seatings, func(peers []string) bool {
-		hasHalf := isHalf(peers, r.blocks, has) || len(r.spread) > 0 && isHalf(peers, r.spread, has)
-		return hasHalf && r.hasLeftDomain(slices.Concat(peers, r.blocks, r.spread), has)
-	})
-}
-
 func (r *Recorder) call(addr string, mark uint64) {
 	ctx, cancel := context.WithTimeout(r.life, callTimeout)
 	defer cancel()
@@ -103,18 +88,6 @@ func (r *Recorder) call(addr string, mark uint64) {
 	case r.answers <- answer{addr, said}:
 	case <-r.life.Done():
 	}
-}
-
-// isHalf reports whether the witnesses that have a mark include one of every quorum of a Panel.
-func isHalf(peers, blocks []string, has func(addr string) bool) bool {
-	seats, filled := len(peers), count(peers, has)
-	if len(blocks) > 0 {
-		seats++
-		if 2*count(blocks, has) >= len(blocks) {
-			filled++
-		}
-	}
-	return 2*filled >= seats
 }
 
 func union(lists ...[]string) (all []string) {

@@ -88,7 +88,9 @@ func (g *group) holdBack(m *pb.Message) bool {
 	return false
 }
 
-func (g *group) needsAttesting() bool { return len(g.members().Voters) > 2 }
+func needAttesting(voters int) bool { return voters > 2 }
+
+func (g *group) needsAttesting() bool { return needAttesting(len(g.members().Voters)) }
 
 // acknowledge gives Raft as much of the leader's own acknowledgement as is safe.
 func (g *group) acknowledge() {

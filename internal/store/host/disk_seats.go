@@ -67,13 +67,13 @@ func (n *node) witnessesWithout(excused disk.Numbers) (addrs []string) {
 	return addrs
 }
 
-// seatings returns the seats that may attest a mark, which must have been read before the call.
-func (n *node) seatings() [][]string {
-	seatings := [][]string{n.witnessesWithout(nil)}
+// presentSeats returns those that may attest a mark, which must have been read before the call.
+func (n *node) presentSeats() *witness.Seats {
+	seats := &witness.Seats{Peers: [][]string{n.witnessesWithout(nil)}, Blocks: n.BlockServers, Spread: n.SpreadBlockServers, Neighbours: n.neighbours()}
 	if excused := n.excused.Load(); excused != nil {
-		seatings = append(seatings, n.witnessesWithout(*excused))
+		seats.Peers = append(seats.Peers, n.witnessesWithout(*excused))
 	}
-	return seatings
+	return seats
 }
 
 // neighbours returns the addresses of the witnesses in this server's failure domain.
@@ -96,14 +96,11 @@ func (n *node) neighbours() (addrs []string) {
 func (n *node) record(recorder *witness.Recorder, mark uint64) (missing []string) {
 	ctx, cancel := context.WithTimeout(n.ctx, attestPatience)
 	defer cancel()
-	recorder.Neighbours = n.neighbours()
-	return recorder.Record(ctx, mark, n.seatings()...)
+	return recorder.Record(ctx, mark, n.presentSeats())
 }
 
 func (n *node) newRecorder() *witness.Recorder {
-	recorder := witness.NewRecorder(n.panel.Own, n.Pool, n.Name, n.BlockServers)
-	recorder.AlsoSeat(n.SpreadBlockServers)
-	return recorder
+	return witness.NewRecorder(n.panel.Own, n.Pool, n.Name)
 }
 
 // sparesIn returns the IDs of the servers that are in the roster, and are to hold no replica.

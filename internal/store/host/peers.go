@@ -149,7 +149,7 @@ func (n *node) useRoster(r *roster.Roster) {
 		} else if known != nil && known.us == n.self && known.addr == server.Addr && known.name == server.Name {
 			peers[id] = known
 		} else {
-			peers[id] = &peer{us: n.self, name: server.Name, addr: server.Addr, client: n.Pool.To(server.Addr), heardAt: longAgo, probation: minProbation, sending: make(chan struct{}, 2)}
+			peers[id] = &peer{us: n.self, name: server.Name, addr: server.Addr, client: n.Pool.To(server.Addr), heardAt: longAgo, deafSince: n.now, probation: minProbation, sending: make(chan struct{}, 2)}
 		}
 	}
 	n.peers.Store(&peers)

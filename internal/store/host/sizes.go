@@ -2,7 +2,6 @@ package host
 
 import (
 	"maps"
-	"slices"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/store/host/raftlog"
@@ -26,22 +25,13 @@ func (n *node) replicaSizes() []int64 {
 	return sizes
 }
 
-// OverfilledBy names a server that has no room for the replicas that r gives it and it lacks, if there is one. They count twice, since compactions need as much again.
-func (s *Status) OverfilledBy(r *roster.Roster) string {
-	needs := map[string]int64{}
-	for p, place := range r.Placement {
-		for _, id := range place {
-			if name := r.NameOf(id); !slices.Contains(s.Partitions[p].Replicas, name) {
-				needs[name] += 2 * s.sizes[p]
-			}
-		}
+// Room returns what the servers have said of their disks.
+func (s *Status) Room() *roster.Room {
+	room := &roster.Room{Spare: maps.Clone(s.spareBytes), Sizes: s.sizes}
+	for _, p := range s.Partitions {
+		room.Holders = append(room.Holders, p.Replicas)
 	}
-	for _, name := range slices.Sorted(maps.Keys(needs)) {
-		if s.spareBytes[name] <= needs[name] {
-			return name
-		}
-	}
-	return ""
+	return room
 }
 
 // mayHaveOtherReplicas is for a server whose disk cannot say.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
@@ -18,6 +19,12 @@ type Status struct {
 	Moves int
 	// GrowthHeldUp says why partitions are not given the further replicas that they are due, if that is so.
 	GrowthHeldUp string
+	// Stranded has the servers that are due to be lost, and whose replicas no others have room for. Only the control leader knows them.
+	Stranded []string
+	// SpareBytes is as in this server's report.
+	SpareBytes int64
+	// Seats are this server's witnesses. One of level 1 gives neither these nor SpareBytes.
+	Seats *witness.Seats
 
 	// These are not sent. Sizes has the bytes of each partition's largest replica, and spareBytes is as in each server's report.
 	sizes        []int64
@@ -67,6 +74,7 @@ type PartitionStatus struct {
 
 func (n *node) status() *Status {
 	status, lacking := &Status{sizes: make([]int64, len(n.slots)), spareBytes: map[string]int64{}, inLeaderless: map[string]bool{}}, map[roster.ServerID]bool{}
+	status.Seats, status.SpareBytes = n.presentSeats(), n.spareBytes.Load()
 	for i := range n.slots {
 		p := paddock.Partition(i)
 		last := n.lastKnown(p)
@@ -98,10 +106,12 @@ func (n *node) status() *Status {
 		if peer := n.peer(id); id == n.self {
 			m.Waiting, m.Full, m.Hung = !n.started, n.full.Load(), n.isHung()
 			m.Awaits, m.StandingBy, m.NoteHung = n.awaitedWitnesses(), n.standingBy || n.parked != nil, n.isNoteHung()
-			status.noteSpace(m.Name, n.spareBytes.Load(), n.replicaSizes())
+			status.noteSpace(m.Name, status.SpareBytes, n.replicaSizes())
 		} else if m.Up {
 			m.Waiting, m.Full, m.Hung = len(peer.report.Held) == 0, peer.report.Full, peer.report.Hung
 			m.Deaf = n.now-peer.deafSince > max(second, n.patience)
+		}
+		if peer := n.peer(id); peer != nil && len(peer.report.Sizes) > 0 { // its last word, even if it is down
 			status.noteSpace(m.Name, peer.report.SpareBytes, peer.report.Sizes)
 		}
 		if !server.Removed {

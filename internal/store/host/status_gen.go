@@ -3,6 +3,7 @@
 package host
 
 import (
+	"github.com/paddockfs/paddock/internal/net/witness"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -334,9 +335,9 @@ func (z *PartitionStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 4
+	// map header, size 7
 	// string "Members"
-	o = append(o, 0x84, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+	o = append(o, 0x87, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
 	for za0001 := range z.Members {
 		o, err = z.Members[za0001].MarshalMsg(o)
@@ -361,6 +362,26 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "GrowthHeldUp"
 	o = append(o, 0xac, 0x47, 0x72, 0x6f, 0x77, 0x74, 0x68, 0x48, 0x65, 0x6c, 0x64, 0x55, 0x70)
 	o = msgp.AppendString(o, z.GrowthHeldUp)
+	// string "Stranded"
+	o = append(o, 0xa8, 0x53, 0x74, 0x72, 0x61, 0x6e, 0x64, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stranded)))
+	for za0003 := range z.Stranded {
+		o = msgp.AppendString(o, z.Stranded[za0003])
+	}
+	// string "SpareBytes"
+	o = append(o, 0xaa, 0x53, 0x70, 0x61, 0x72, 0x65, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.SpareBytes)
+	// string "Seats"
+	o = append(o, 0xa5, 0x53, 0x65, 0x61, 0x74, 0x73)
+	if z.Seats == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Seats.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Seats")
+			return
+		}
+	}
 	return
 }
 
@@ -440,6 +461,52 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "GrowthHeldUp")
 				return
 			}
+		case "Stranded":
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stranded")
+				return
+			}
+			if zb0004 > z5630a442limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Stranded) >= int(zb0004) {
+				z.Stranded = (z.Stranded)[:zb0004]
+			} else {
+				z.Stranded = make([]string, zb0004)
+			}
+			for za0003 := range z.Stranded {
+				z.Stranded[za0003], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stranded", za0003)
+					return
+				}
+			}
+		case "SpareBytes":
+			z.SpareBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SpareBytes")
+				return
+			}
+		case "Seats":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Seats = nil
+			} else {
+				if z.Seats == nil {
+					z.Seats = new(witness.Seats)
+				}
+				bts, err = z.Seats.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Seats")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -462,6 +529,15 @@ func (z *Status) Msgsize() (s int) {
 	for za0002 := range z.Partitions {
 		s += z.Partitions[za0002].Msgsize()
 	}
-	s += 6 + msgp.IntSize + 13 + msgp.StringPrefixSize + len(z.GrowthHeldUp)
+	s += 6 + msgp.IntSize + 13 + msgp.StringPrefixSize + len(z.GrowthHeldUp) + 9 + msgp.ArrayHeaderSize
+	for za0003 := range z.Stranded {
+		s += msgp.StringPrefixSize + len(z.Stranded[za0003])
+	}
+	s += 11 + msgp.Int64Size + 6
+	if z.Seats == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Seats.Msgsize()
+	}
 	return
 }

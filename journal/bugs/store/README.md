@@ -6,6 +6,8 @@
 - [A view of two partitions could miss a change whose deadline had passed](bug-a-view-outlasted-a-deadline.md)
 - [An empty outsider vouched for an old disk by hearsay](bug-an-empty-outsider-vouched-by-hearsay.md)
 - [A late server made a majority for a leader that had gone back](bug-a-late-server-made-a-majority-for-a-leader-that-went-back.md)
+- [`safe_to_stop` forgot the witnesses](bug-safe-to-stop-forgot-the-witnesses.md)
+- [Replicas were placed with no regard to room](bug-replicas-were-placed-with-no-regard-to-room.md)
 - [A full leader kept its lead](bug-a-full-leader-kept-its-lead.md)
 - [A mount believed servers that had gone back](bug-a-mount-believed-servers-that-had-gone-back.md)
 - [A quick start on an empty directory made the real disk old](bug-a-quick-empty-start-made-the-real-disk-old.md)
@@ -64,5 +66,4 @@
 
 ## Open
 
-- [Without sets, the rebuild of a lost server fills the others](open-a-rebuild-fills-the-other-servers.md)
 - [Quotas lapse in a sound set while another is down](open-quotas-lapse-while-another-set-is-down.md)

@@ -6,22 +6,19 @@ import (
 )
 
 // Separated returns r if each partition's replicas are spread over the failure domains as evenly as
-// the active servers allow, and otherwise the next roster, in which they are. That comes before an even load.
-func (r *Roster) Separated(domainOf func(name, addr string) string) *Roster {
-	domains, held := map[ServerID]string{}, map[ServerID]int{}
+// the active servers and their room allow, and otherwise the next roster, in which they are. That comes before an even load.
+func (r *Roster) Separated(domainOf func(name, addr string) string, room *Room) *Roster {
+	domains := map[ServerID]string{}
 	for i, s := range r.Servers {
 		domains[ServerID(i+1)] = domainOf(s.Name, s.Addr)
 	}
 	next := &Roster{Version: r.Version + 1, Servers: r.Servers}
 	for _, place := range r.Placement {
 		next.Placement = append(next.Placement, slices.Clone(place))
-		for _, id := range place {
-			held[id]++
-		}
 	}
-	active, result := r.active(), r
-	for _, place := range next.Placement {
-		for moveApart(place, active, domains, held) {
+	active, l, result := r.active(), next.load(room), r
+	for row := range next.Placement {
+		for l.moveApart(row, active, domains) {
 			result = next
 		}
 	}
@@ -29,8 +26,8 @@ func (r *Roster) Separated(domainOf func(name, addr string) string) *Roster {
 }
 
 // moveApart moves one of a partition's replicas to a domain that has at least two fewer, if it can. It never moves the first, which leads.
-func moveApart(place, active []ServerID, domains map[ServerID]string, held map[ServerID]int) bool {
-	others := without(active, place)
+func (l *load) moveApart(row int, active []ServerID, domains map[ServerID]string) bool {
+	place, others, held := l.roster.Placement[row], l.takers(row, active), l.held
 	if len(others) == 0 || len(place) == 1 {
 		return false
 	}
@@ -45,9 +42,7 @@ func moveApart(place, active []ServerID, domains map[ServerID]string, held map[S
 	if inDomain[domains[from]] < inDomain[domains[to]]+2 {
 		return false
 	}
-	held[from]--
-	held[to]++
-	place[slices.Index(place, from)] = to
+	l.move(row, from, to)
 	return true
 }
 

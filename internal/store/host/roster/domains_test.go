@@ -8,7 +8,7 @@ func TestReplicasAreMovedApartOnlyWhereThatHelps(t *testing.T) {
 			founded := Found(servers(n), 16, 3)
 			hostOf := func(id ServerID) string { return string(rune('a' + (int(id)-1)*hosts/n)) }
 			domainOf := func(name, _ string) string { return hostOf(founded.IDOf(name)) }
-			separated := founded.Separated(domainOf)
+			separated := founded.Separated(domainOf, nil)
 			for p, place := range separated.Placement {
 				used := map[string]bool{}
 				for _, id := range place {
@@ -18,7 +18,7 @@ func TestReplicasAreMovedApartOnlyWhereThatHelps(t *testing.T) {
 					t.Errorf("%d servers on %d hosts: partition %d went from %v to %v", n, hosts, p, founded.Placement[p], place)
 				}
 			}
-			if separated.Separated(domainOf) != separated || (hosts == 1 || hosts == n) && separated != founded {
+			if separated.Separated(domainOf, nil) != separated || (hosts == 1 || hosts == n) && separated != founded {
 				t.Errorf("%d servers on %d hosts: replicas were moved for nothing", n, hosts)
 			}
 		}

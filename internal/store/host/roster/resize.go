@@ -40,7 +40,7 @@ func (r *Roster) grownTo(replicas int, active []ServerID) *Roster {
 		}
 		next.Placement = append(next.Placement, slices.Concat(place, others))
 	}
-	next.rebalance()
+	next.rebalance(nil)
 	return next
 }
 
@@ -54,6 +54,15 @@ func (r *Roster) Sparing(name string, fewest int) *Roster {
 	next := &Roster{Version: r.Version, Servers: r.Servers}
 	for _, place := range r.Placement {
 		next.Placement = append(next.Placement, slices.DeleteFunc(slices.Clone(place), func(id ServerID) bool { return id == leaver }))
+	}
+	return next
+}
+
+// Losing returns a roster of the same version in which the named servers are lost, for With.
+func (r *Roster) Losing(names []string) *Roster {
+	next := &Roster{Version: r.Version, Servers: slices.Clone(r.Servers), Placement: r.Placement}
+	for i, s := range next.Servers {
+		next.Servers[i].Lost = s.Lost || slices.Contains(names, s.Name)
 	}
 	return next
 }

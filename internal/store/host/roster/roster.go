@@ -43,7 +43,7 @@ func Found(servers []Server, partitions, replicas int) *Roster {
 		}
 		r.Placement = append(r.Placement, place)
 	}
-	r.rebalance()
+	r.rebalance(nil)
 	return r
 }
 
@@ -99,13 +99,14 @@ func (r *Roster) active() (ids []ServerID) {
 }
 
 // With returns the next roster, in which the server of that name is as given,
-// and replicas are spread evenly again by as few moves as it finds.
-func (r *Roster) With(server Server) (*Roster, error) {
+// and replicas are spread as evenly as there is room for, by as few moves as it finds.
+func (r *Roster) With(server Server, room *Room) (*Roster, error) {
 	next, err := r.withEntry(server)
-	if err == nil {
-		next.rebalance()
+	if err != nil {
+		return nil, err
 	}
-	return next, err
+	next.rebalance(room)
+	return next.checkPlaced()
 }
 
 // withEntry returns the next roster, with a placement that is its own and has yet to be changed.
@@ -138,17 +139,16 @@ func (r *Roster) Leaped(generation uint64) *Roster {
 	return &Roster{Version: generation << GenerationShift, Servers: servers, Placement: r.Placement}
 }
 
-func (r *Roster) rebalance() {
-	active, held, led := r.active(), map[ServerID]int{}, map[ServerID]int{}
-	for _, place := range r.Placement {
-		for _, id := range place {
-			held[id]++
+func (r *Roster) rebalance(room *Room) {
+	active, l, led := r.active(), r.load(room), map[ServerID]int{}
+	for row, place := range r.Placement { // those that must move come first for the room
+		for len(without(place, active)) > 0 && l.moveReplica(row, active) {
 		}
 	}
 	for moved := true; moved; {
 		moved = false
-		for _, place := range r.Placement {
-			moved = moveReplica(place, active, held) || moved
+		for row := range r.Placement {
+			moved = l.moveReplica(row, active) || moved
 		}
 	}
 	for _, place := range r.Placement {
@@ -162,25 +162,23 @@ func (r *Roster) rebalance() {
 	}
 }
 
-// moveReplica moves one of a partition's replicas, if it must or if it can go from a fullest server to an emptiest.
-func moveReplica(place, active []ServerID, held map[ServerID]int) bool {
-	others := without(active, place)
-	if len(others) == 0 {
+// moveReplica moves one of a partition's replicas, if it must or if it can go from a fullest server to an emptiest that has room.
+func (l *load) moveReplica(row int, active []ServerID) bool {
+	place, takers, held := l.roster.Placement[row], l.takers(row, active), l.held
+	if len(takers) == 0 {
 		return false
 	}
 	byLoad := func(a, b ServerID) int { return cmp.Compare(held[a], held[b]) }
-	to := slices.MinFunc(others, byLoad)
+	to := slices.MinFunc(takers, byLoad)
 	from := slices.IndexFunc(place, func(id ServerID) bool { return !slices.Contains(active, id) })
 	if from < 0 {
 		from = slices.Index(place, slices.MaxFunc(place, byLoad))
-		most, least := held[slices.MaxFunc(active, byLoad)], held[slices.MinFunc(active, byLoad)]
+		most, least := held[slices.MaxFunc(active, byLoad)], held[slices.MinFunc(slices.Concat(takers, place), byLoad)]
 		if held[place[from]] < most || held[to] > least || most <= least+1 {
 			return false
 		}
 	}
-	held[place[from]]--
-	held[to]++
-	place[from] = to
+	l.move(row, place[from], to)
 	return true
 }
 

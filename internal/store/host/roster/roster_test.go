@@ -47,12 +47,12 @@ func TestReplicasAndLeadsStayEvenAsServersComeAndGo(t *testing.T) {
 			for n := replicas; n <= 30; n++ {
 				founded := Found(servers(n), partitions, replicas)
 				checkEven(t, founded, replicas)
-				grown, _ := founded.With(Server{Name: "new"})
+				grown, _ := founded.With(Server{Name: "new"}, nil)
 				checkEven(t, grown, replicas)
 				if share := partitions*replicas/(n+1) + 1; moves(founded, grown) > share {
 					t.Errorf("a server's share is %d replicas, and adding it moved %d", share, moves(founded, grown))
 				}
-				drained, _ := grown.With(Server{Name: "meta1", Draining: true})
+				drained, _ := grown.With(Server{Name: "meta1", Draining: true}, nil)
 				checkEven(t, drained, replicas)
 			}
 		}
@@ -60,7 +60,7 @@ func TestReplicasAndLeadsStayEvenAsServersComeAndGo(t *testing.T) {
 }
 
 func TestARosterWithTooFewServersIsRefused(t *testing.T) {
-	if _, err := Found(servers(3), 4, 3).With(Server{Name: "meta1", Draining: true}); err == nil {
+	if _, err := Found(servers(3), 4, 3).With(Server{Name: "meta1", Draining: true}, nil); err == nil {
 		t.Error("three replicas were placed on two servers")
 	}
 }

@@ -22,9 +22,9 @@ func FoundOnSets(servers []Server, partitions int, sets [][]string) *Roster {
 
 // BySets returns what change makes of r if the partitions that have the same servers move together. It returns r if change does nothing.
 // A server that takes another's place in a set also takes its leads.
-func (r *Roster) BySets(change func(*Roster) (*Roster, error)) (*Roster, error) {
+func (r *Roster) BySets(room *Room, change func(*Roster, *Room) (*Roster, error)) (*Roster, error) {
 	sets := &Roster{Version: r.Version, Servers: r.Servers, Placement: r.sets()}
-	changed, err := change(sets)
+	changed, err := change(sets, room.bySets(r, sets.Placement))
 	if err != nil || changed == sets {
 		return r, err
 	}
@@ -71,18 +71,15 @@ func without(ids, unwanted []ServerID) []ServerID {
 }
 
 // Refilled returns the next roster of fixed sets, in which the server of that name is as given. A server that leaves a set
-// is replaced by the one with the fewest replicas in a domain that the rest lack. One that is in two sets gives one to a server that is in none.
-func (r *Roster) Refilled(server Server, domainOf func(name, addr string) string) (*Roster, error) {
+// is replaced by the one with the fewest replicas in a domain that the rest lack, of those that have room. One that is in two sets gives one to a server that is in none.
+func (r *Roster) Refilled(server Server, domainOf func(name, addr string) string, room *Room) (*Roster, error) {
 	next, err := r.withEntry(server)
 	if err != nil {
 		return nil, err
 	}
-	active, held := next.active(), map[ServerID]int{}
-	for _, id := range slices.Concat(next.Placement...) {
-		held[id]++
-	}
+	active, l := next.active(), next.load(room)
 	domain := func(id ServerID) string { return domainOf(next.Servers[id-1].Name, next.Servers[id-1].Addr) }
-	for _, set := range next.Placement {
+	for row, set := range next.Placement {
 		for i, member := range set {
 			// A shared domain counts for more than any load.
 			cost := func(id ServerID) (cost int) {
@@ -91,16 +88,19 @@ func (r *Roster) Refilled(server Server, domainOf func(name, addr string) string
 						cost += len(next.Placement)
 					}
 				}
-				return cost + held[id]
+				if id == member {
+					cost--
+				}
+				return cost + l.held[id]
 			}
-			held[member]--
-			for _, id := range without(active, set) {
-				if !slices.Contains(active, set[i]) || cost(id) < cost(set[i]) {
-					set[i] = id
+			best := member
+			for _, id := range l.takers(row, active) {
+				if !slices.Contains(active, best) || cost(id) < cost(best) {
+					best = id
 				}
 			}
-			held[set[i]]++
+			l.move(row, member, best)
 		}
 	}
-	return next, nil
+	return next.checkPlaced()
 }

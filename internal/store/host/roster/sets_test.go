@@ -31,8 +31,8 @@ func TestFixedSetsStayWholeAsServersComeAndGo(t *testing.T) {
 	}
 	change := func(server Server) {
 		var err error
-		if r, err = r.BySets(func(sets *Roster) (*Roster, error) {
-			return sets.Refilled(server, func(name, _ string) string { return name[:1] })
+		if r, err = r.BySets(nil, func(sets *Roster, _ *Room) (*Roster, error) {
+			return sets.Refilled(server, func(name, _ string) string { return name[:1] }, nil)
 		}); err != nil {
 			t.Fatal(err)
 		}
