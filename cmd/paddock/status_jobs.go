@@ -58,7 +58,9 @@ func (c *console) askJobs(ctx context.Context, deadline time.Time, servers []ser
 
 // noteJobs adds one problem for each kind of job, however many partitions have it.
 func (s *status) noteJobs(answer jobsAnswer) {
-	s.StuckJobs = answer.stuck
+	if s.StuckJobs = answer.stuck; s.AwaitsRepair {
+		return // sweeps wait for that by design, and it has a line of its own
+	}
 	items := map[string]int{}
 	for _, stuck := range answer.stuck {
 		items[stuck.Job] += stuck.Items

@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -44,9 +45,9 @@ func (t *term) census(ctx context.Context, request *api.CensusRequest) (*api.Cen
 		return &api.CensusReply{Unlisted: unlisted}, err
 	}
 	for heldUntil := time.Now().Add(heldSilence); ; {
-		open, again := t.count(request.Partition, roll, newest, heldUntil)
+		reports, again := t.count(request.Partition, roll, newest, heldUntil)
 		if again == nil {
-			return &api.CensusReply{Open: among(open, request.Among)}, nil
+			return &api.CensusReply{Open: among(openIn(request.Partition, reports), request.Among)}, nil
 		}
 		if err := t.await(ctx, again); err != nil {
 			return nil, err
@@ -65,9 +66,9 @@ func among(open, asked []paddock.Inode) []paddock.Inode {
 	})
 }
 
-// count returns p's open inodes once every epoch up to newest has answered the
-// roll. Until then it returns a channel that says when to look again.
-func (t *term) count(p paddock.Partition, roll uint64, newest paddock.Epoch, heldUntil time.Time) (open []paddock.Inode, again <-chan struct{}) {
+// count returns what the mounts have reported as open, once every epoch up to newest has answered the roll for p.
+// Until then it returns a channel that says when to look again. It reads none of those lists, since renewals need the mutex.
+func (t *term) count(p paddock.Partition, roll uint64, newest paddock.Epoch, heldUntil time.Time) (reports [][]paddock.Inode, again <-chan struct{}) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for e, tenant := range t.tenants {
@@ -82,16 +83,15 @@ func (t *term) count(p paddock.Partition, roll uint64, newest paddock.Epoch, hel
 		if awaitHeld && !m.isSilent() && (m.roll < roll || m.roll > t.roll) {
 			return nil, t.ticked
 		}
-		open = appendThoseIn(p, open, m.open)
+		reports = append(reports, m.open)
 	}
 	for _, tenant := range t.tenants {
-		open = appendThoseIn(p, open, tenant.open)
+		reports = append(reports, tenant.open)
 		if tenant.roll < roll {
-			open = appendThoseIn(p, open, tenant.partial.open)
+			reports = append(reports, tenant.partial.open)
 		}
 	}
-	slices.Sort(open)
-	return slices.Compact(open), nil
+	return reports, nil
 }
 
 // A partialReport is from a mount whose creates wait for some partitions. A new file lies in its directory's, so it is whole for the rest.
@@ -105,11 +105,13 @@ func (r partialReport) answers(roll uint64, p paddock.Partition) bool {
 	return r.roll >= roll && !slices.Contains(r.unsure, p)
 }
 
-func appendThoseIn(p paddock.Partition, list, inodes []paddock.Inode) []paddock.Inode {
-	for _, inode := range inodes {
-		if inode.Partition() == p {
-			list = append(list, inode)
-		}
+// openIn returns p's inodes, in order. Each report was sorted as it arrived, and is never changed.
+func openIn(p paddock.Partition, reports [][]paddock.Inode) (open []paddock.Inode) {
+	for _, report := range reports {
+		from := sort.Search(len(report), func(i int) bool { return report[i].Partition() >= p })
+		to := sort.Search(len(report), func(i int) bool { return report[i].Partition() > p })
+		open = append(open, report[from:to]...)
 	}
-	return list
+	slices.Sort(open)
+	return slices.Compact(open)
 }

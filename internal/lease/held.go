@@ -54,6 +54,7 @@ func (t *term) noteHeld(ctx context.Context, request *api.HeldRequest) (*api.Hel
 		return nil, err
 	}
 	key := heldKey{wire.PeerOf(ctx).Name, request.Epoch}
+	slices.Sort(request.Open)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	m := t.held[key]

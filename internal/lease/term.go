@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -224,6 +225,7 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 			return nil, err
 		}
 	}
+	slices.Sort(request.Open)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	tenant.silentTicks, tenant.roundTrip = 0, request.RoundTrip

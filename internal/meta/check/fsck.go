@@ -13,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client/data"
 	"github.com/paddockfs/paddock/internal/lease"
+	"github.com/paddockfs/paddock/internal/meta/job"
 	"github.com/paddockfs/paddock/internal/meta/reclaim"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
@@ -64,6 +65,9 @@ func Fsck(ctx context.Context, router *route.Router, pool *wire.Pool, options Op
 	held, err := takeOffline(ctx, router, options.Log)
 	if err != nil {
 		return nil, err
+	}
+	if options.Repair {
+		defer job.TryAgain(ctx, router, held.Partitions())
 	}
 	defer leave(ctx, held)
 	ctx, cancel := context.WithCancelCause(ctx)

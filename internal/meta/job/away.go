@@ -14,6 +14,9 @@ import (
 // absentAfter is how long a partition may leave a read unanswered before it counts as away. It is also the pause between two looks for whoever is.
 const absentAfter = time.Second
 
+// mostAwayRest bounds how long an item goes on waiting for a server that it no longer needs, if its job has had no news of that.
+const mostAwayRest = 5 * time.Minute
+
 // Away is the error of an item that needs a server, or a partition, which does not answer. It counts as paddock.ErrUnavailable.
 type Away struct {
 	// Who is the same in all the errors about one server.
@@ -27,7 +30,7 @@ func (a *Away) Error() string { return a.Who + " does not answer" }
 func (a *Away) Unwrap() error { return paddock.ErrUnavailable }
 
 func (a *Away) await(ctx context.Context) (isBack bool) {
-	for !isBack && wait.For(ctx, absentAfter) {
+	for began := time.Now(); !isBack && time.Since(began) < mostAwayRest && wait.For(ctx, absentAfter); {
 		isBack = a.IsBack(ctx)
 	}
 	return isBack

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
@@ -23,15 +24,40 @@ type Board struct {
 	jobs sync.Map // its keys are reporters
 }
 
-type reporter interface{ stuck() Stuck }
+type reporter interface {
+	stuck() Stuck
+	tryAgain(paddock.Partition)
+}
 
-// NewBoard registers GetStuck. Metrics may be nil.
+// NewBoard registers this package's methods. Metrics may be nil.
 func NewBoard(server *wire.Server, log *slog.Logger, metrics prometheus.Registerer) *Board {
 	b := &Board{log: log}
 	GetStuck.Handle(server, func(context.Context, *wire.Empty) (*StuckReply, error) { return &StuckReply{Jobs: b.Stuck()}, nil })
+	tryAgain.Handle(server, func(_ context.Context, r *againRequest) (*wire.Empty, error) {
+		for j := range b.jobs.Range {
+			j.(reporter).tryAgain(r.Partition)
+		}
+		return &wire.Empty{}, nil
+	})
 	promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "paddock_jobs_stuck", Help: "Background jobs of this server that have an item which is stuck."},
 		func() float64 { return float64(len(b.Stuck())) })
 	return b
+}
+
+// TryAgain tells the leaders that damage has been repaired. One that misses it tries its items a little later.
+func TryAgain(ctx context.Context, router *route.Router, partitions int) {
+	ctx, cancel := context.WithTimeout(ctx, leastLastingRest)
+	defer cancel()
+	var calls sync.WaitGroup
+	for p := range paddock.Partition(partitions) {
+		calls.Go(func() {
+			router.Do(ctx, p, func(ctx context.Context, leader *wire.Client) error {
+				tryAgain.Call(ctx, leader, &againRequest{Partition: p})
+				return nil
+			})
+		})
+	}
+	calls.Wait()
 }
 
 // Stuck has an entry for each job that has such an item.

@@ -3,7 +3,7 @@
 //   - Its transactions are sized by bytes, one that fails is halved, and what has been committed stays so (kv.UpdateEach).
 //   - An item that fails is set aside, so that new work never queues behind it.
 //   - An item that needs an absent server waits for that server, and is not tried meanwhile (away.go).
-//   - Any other is tried again after as long as it has been failing, up to a bound.
+//   - Any other is tried again after as long as it has been failing, up to a bound, or as soon as fsck has made repairs.
 //   - Until an item succeeds or its term of leadership ends, "paddock status" can name it and its error (board.go).
 package job
 
@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,9 +22,9 @@ import (
 
 const (
 	// These bound the rest after an outage, and after an error that is the item's own.
-	leastRest, mostRest               = 100 * time.Millisecond, 2 * time.Second
-	leastLastingRest, mostLastingRest = time.Second, 5 * time.Minute
-	// StuckAfter is how long an item may meet outages, or one attempt at it may last, before it counts as stuck. With an error of its own it is stuck at once.
+	leastRest, mostRest               = 100 * time.Millisecond, 8 * time.Second
+	leastLastingRest, mostLastingRest = time.Second, time.Minute
+	// StuckAfter is how long an item may meet outages, or one attempt at it may last, before it counts as stuck. With an error of its own it is stuck once a second attempt has failed.
 	StuckAfter = 30 * time.Second
 	// mostAside bounds the items that a job remembers. Any more are handed back at once.
 	mostAside = 1 << 18
@@ -52,13 +53,15 @@ type Job[Item comparable] struct {
 	failing  map[Item]failure
 	attempts map[*attempt[Item]]struct{}
 	// holds has the items that wait for each absent server, and for each moment.
-	holds   map[string]*hold[Item]
+	holds   map[string]map[Item]struct{}
 	holding sync.WaitGroup
 }
 
 type failure struct {
 	err   error
 	since time.Time
+	// isRepeat says that it has failed before.
+	isRepeat bool
 	// hold is the name of the hold that it is in, or empty once it has been given back.
 	hold string
 }
@@ -69,11 +72,9 @@ type attempt[Item any] struct {
 	since time.Time
 }
 
-type hold[Item comparable] struct{ items map[Item]struct{} }
-
 // Begin starts a job, which lasts until End. The board may be nil.
 func Begin[Item comparable](term context.Context, board *Board, config Config[Item]) *Job[Item] {
-	j := &Job[Item]{Config: config, board: board, failing: map[Item]failure{}, attempts: map[*attempt[Item]]struct{}{}, holds: map[string]*hold[Item]{}}
+	j := &Job[Item]{Config: config, board: board, failing: map[Item]failure{}, attempts: map[*attempt[Item]]struct{}{}, holds: map[string]map[Item]struct{}{}}
 	j.ctx, j.stop = context.WithCancel(term)
 	board.add(j)
 	return j
@@ -97,22 +98,44 @@ func (j *Job[Item]) Do(items []Item, work func() ([]kv.Failure[Item], error)) bo
 	end := j.Watch(items...)
 	failures, err := work()
 	end()
+	j.noteEach(items, failures, err)
+	return err == nil && len(failures) == 0
+}
+
+func (j *Job[Item]) noteEach(items []Item, failures []kv.Failure[Item], ofTheRest error) {
 	own := make(map[Item]bool, len(failures))
 	for _, f := range failures {
 		own[f.Item] = true
 		j.Note(f.Err, f.Item)
 	}
 	if len(own) > 0 {
-		all := items
-		items = nil
-		for _, item := range all {
-			if !own[item] {
-				items = append(items, item)
-			}
-		}
+		items = slices.DeleteFunc(slices.Clone(items), func(item Item) bool { return own[item] })
 	}
-	j.Note(err, items...)
-	return err == nil && len(failures) == 0
+	j.Note(ofTheRest, items...)
+}
+
+// Update is Do with kv.UpdateEach in the job's partition, which is not stuck while its transactions succeed. It returns how many items are known to be done.
+func (j *Job[Item]) Update(ctx context.Context, db kv.DB, items []Item, begin func(kv.Tx) kv.Step[Item]) (done int) {
+	if len(items) == 0 {
+		return 0
+	}
+	failures, err := kv.UpdateEach(ctx, watched[Item]{db, j, items}, j.Partition, items, begin)
+	if j.noteEach(items, failures, err); err != nil {
+		return 0
+	}
+	return len(items) - len(failures)
+}
+
+// watched makes an attempt of each transaction.
+type watched[Item comparable] struct {
+	kv.DB
+	job   *Job[Item]
+	items []Item
+}
+
+func (w watched[Item]) Update(ctx context.Context, home paddock.Partition, fn func(kv.Tx) error) error {
+	defer w.job.Watch(w.items...)()
+	return w.DB.Update(ctx, home, fn)
 }
 
 // Try is Do for one item.
@@ -156,7 +179,7 @@ func (j *Job[Item]) Note(err error, items ...Item) {
 	for _, item := range items {
 		f, known := j.failing[item]
 		if known && f.hold != "" {
-			delete(j.holds[f.hold].items, item)
+			delete(j.holds[f.hold], item)
 		}
 		switch {
 		case err == nil || j.ctx.Err() != nil:
@@ -168,8 +191,8 @@ func (j *Job[Item]) Note(err error, items ...Item) {
 				f.since = now
 			}
 			isNews = isNews || !known || paddock.Transient(f.err) != paddock.Transient(err)
-			f.err, f.hold = err, j.holdFor(err, now.Sub(f.since))
-			j.failing[item], j.holds[f.hold].items[item] = f, struct{}{}
+			f.err, f.isRepeat, f.hold = err, known, j.holdFor(err, now.Sub(f.since))
+			j.failing[item], j.holds[f.hold][item] = f, struct{}{}
 		}
 	}
 	j.mu.Unlock()
@@ -206,7 +229,7 @@ func (j *Job[Item]) Retain(exists func(Item) bool) {
 // holdFor returns the name of the hold for an item that has been failing for so long. It needs mu.
 func (j *Job[Item]) holdFor(err error, failedFor time.Duration) string {
 	if away, ok := errors.AsType[*Away](err); ok {
-		return j.open(away.Who, func() bool { return away.await(j.ctx) })
+		return j.open(away.Who, away.await)
 	}
 	rest, most := leastLastingRest, mostLastingRest
 	if paddock.Transient(err) {
@@ -218,36 +241,53 @@ func (j *Job[Item]) holdFor(err error, failedFor time.Duration) string {
 	rest = min(rest, most)
 	// Items that fail at about one time come back together, and so are batched again.
 	due := time.Now().Add(rest).Truncate(rest / 4).Add(rest / 4)
-	return j.open(due.Format(time.RFC3339Nano), func() bool { return wait.Until(j.ctx, due) })
+	return j.open(due.Format(time.RFC3339Nano), func(ctx context.Context) bool {
+		wait.Until(ctx, due)
+		return false
+	})
 }
 
-// open starts the hold unless it is there already. It needs mu.
-func (j *Job[Item]) open(name string, await func() (isOver bool)) string {
+// open starts the hold unless it is there already. It needs mu. Await reports whether whatever made the items fail is over.
+func (j *Job[Item]) open(name string, await func(context.Context) (isMended bool)) string {
 	if j.holds[name] == nil {
-		j.holds[name] = &hold[Item]{map[Item]struct{}{}}
+		j.holds[name] = map[Item]struct{}{}
 		j.holding.Go(func() {
-			if await() {
-				j.giveBack(j.release(name))
+			if isMended := await(j.ctx); j.ctx.Err() == nil {
+				j.giveBack(j.release(name, isMended))
 			}
 		})
 	}
 	return name
 }
 
-func (j *Job[Item]) release(name string) (items []Item) {
+func (j *Job[Item]) release(name string, isMended bool) (items []Item) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	for item := range j.holds[name].items {
-		f := j.failing[item]
-		if _, wasAway := errors.AsType[*Away](f.err); wasAway {
-			delete(j.failing, item) // nothing keeps it now
+	for item := range j.holds[name] {
+		if f := j.failing[item]; isMended {
+			delete(j.failing, item)
 		} else {
-			j.failing[item] = failure{err: f.err, since: f.since}
+			f.hold = ""
+			j.failing[item] = f
 		}
 		items = append(items, item)
 	}
 	delete(j.holds, name)
 	return items
+}
+
+// tryAgain forgets the errors that were the items' own, and gives those items back.
+func (j *Job[Item]) tryAgain(p paddock.Partition) {
+	var items []Item
+	j.mu.Lock()
+	for item, f := range j.failing {
+		if p == j.Partition && !paddock.Transient(f.err) {
+			items = append(items, item)
+		}
+	}
+	j.mu.Unlock()
+	j.Note(nil, items...)
+	j.giveBack(items)
 }
 
 func (j *Job[Item]) giveBack(items []Item) {
@@ -264,7 +304,7 @@ func (j *Job[Item]) stuck() Stuck {
 	var named Item
 	var worst failure
 	consider := func(item Item, items int, f failure) {
-		if isOutage := paddock.Transient(f.err); !isOutage || time.Since(f.since) >= StuckAfter {
+		if isOutage := paddock.Transient(f.err); !isOutage && f.isRepeat || time.Since(f.since) >= StuckAfter {
 			if s.Items += items; worst.err == nil || paddock.Transient(worst.err) && !isOutage || paddock.Transient(worst.err) == isOutage && f.since.Before(worst.since) {
 				named, worst = item, f
 			}

@@ -50,6 +50,10 @@ func (r *rig) after(d time.Duration) (back []int) {
 func TestAnItemThatFailsIsNamedAndTriedEverLessOftenUntilItSucceeds(t *testing.T) {
 	inJob(t, func(t *testing.T, r *rig) {
 		r.Do([]int{1, 2, 3}, func() ([]kv.Failure[int], error) { return []kv.Failure[int]{{Item: 2, Err: paddock.ErrCorrupt}}, nil })
+		if r.after(2 * time.Second); len(r.board.Stuck()) > 0 {
+			t.Error("one failure made an item stuck")
+		}
+		r.Note(paddock.ErrCorrupt, 2)
 		tries, last, longest := 0, time.Now(), time.Duration(0)
 		for range 3600 {
 			if s := r.board.Stuck(); len(s) != 1 || s[0].Items != 1 || s[0].Item != "item 2" || s[0].Error != paddock.ErrCorrupt.Error() {
@@ -60,11 +64,11 @@ func TestAnItemThatFailsIsNamedAndTriedEverLessOftenUntilItSucceeds(t *testing.T
 				r.Note(paddock.ErrCorrupt, item)
 			}
 		}
-		if tries < 10 || tries > 25 || longest > mostLastingRest*5/4+time.Second {
+		if tries < 48 || tries > 66 || longest > mostLastingRest*5/4+time.Second {
 			t.Errorf("%d tries in an hour, up to %v apart", tries, longest)
 		}
-		if r.Note(nil, 2); len(r.board.Stuck()) > 0 || len(r.after(time.Hour)) > 0 {
-			t.Error("an item that is done is still kept")
+		if r.tryAgain(0); len(r.board.Stuck()) > 0 || !slices.Equal(r.after(0), []int{2}) || len(r.after(time.Hour)) > 0 {
+			t.Error("after a repair, the item is not given back just once")
 		}
 	})
 }

@@ -38,7 +38,7 @@ type Lookout struct {
 	backlogs sync.Map
 }
 
-type list struct {
+type listID struct {
 	partition paddock.Partition
 	table     schema.Table
 }
@@ -83,7 +83,7 @@ func (l *Lookout) Enter(ctx context.Context, term <-chan struct{}, p paddock.Par
 
 func (l *Lookout) note(p paddock.Partition, keys []kv.Key) {
 	for _, k := range keys {
-		if b, ok := l.backlogs.Load(list{p, schema.TableOf(k)}); ok {
+		if b, ok := l.backlogs.Load(listID{p, schema.TableOf(k)}); ok {
 			b.(*backlog).add(k)
 		}
 	}
@@ -92,8 +92,8 @@ func (l *Lookout) note(p paddock.Partition, keys []kv.Key) {
 // follow returns the backlog of a table, for one term of leadership.
 func (l *Lookout) follow(term context.Context, s *store.Store, p paddock.Partition, table schema.Table) *backlog {
 	b := &backlog{store: s, board: l.Jobs, rows: table.In(p), keys: map[kv.Key]struct{}{}, stirred: wait.NewBell(), unheard: true}
-	l.backlogs.Store(list{p, table}, b)
-	context.AfterFunc(term, func() { l.backlogs.CompareAndDelete(list{p, table}, b) })
+	l.backlogs.Store(listID{p, table}, b)
+	context.AfterFunc(term, func() { l.backlogs.CompareAndDelete(listID{p, table}, b) })
 	return b
 }
 
@@ -118,9 +118,12 @@ type backlog struct {
 // begin gives the backlog a job, whose items come back to it. A scan passes over those that are set aside, but news of one does not wait.
 // The format names an item by the first number in its key. The caller must End the job.
 func (b *backlog) begin(term context.Context, doing, format string) *job.Job[kv.Key] {
-	b.job = job.Begin(term, b.board, job.Config[kv.Key]{Doing: doing, Partition: b.rows.From.Partition(), Again: b.add,
-		Name: func(k kv.Key) string { return fmt.Sprintf(format, schema.Number[uint64](k, 0)) }})
+	b.job = job.Begin(term, b.board, job.Config[kv.Key]{Doing: doing, Partition: b.rows.From.Partition(), Name: namer(format), Again: b.add})
 	return b.job
+}
+
+func namer(format string) func(kv.Key) string {
+	return func(k kv.Key) string { return fmt.Sprintf(format, schema.Number[uint64](k, 0)) }
 }
 
 func (b *backlog) add(keys ...kv.Key) {

@@ -2,6 +2,7 @@ package reclaim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -26,14 +27,15 @@ const (
 // forwardDead has p's dead pieces discarded, for as long as this server leads it.
 func (r *reclaimer) forwardDead(term context.Context, p paddock.Partition) {
 	b := r.lookout.follow(term, r.store, p, schema.DeadPieces)
+	j := b.begin(term, "discard a dead piece", "a piece of arena %d")
+	defer j.End()
 	b.drain(term, deadPause, func(keys []kv.Key) {
 		spread(term, keys, piecesPerBatch, mostFreeing, deadPause/2, func(batch []kv.Key) {
-			left, err := r.forward(term, p, batch)
-			if err != nil {
-				r.trouble(term, "discard dead pieces", err)
-				left = batch
-			}
-			b.add(left...)
+			j.Do(batch, func() ([]kv.Failure[kv.Key], error) {
+				left, err := r.forward(term, p, batch)
+				b.add(left...)
+				return nil, err
+			})
 		})
 	})
 }
@@ -159,29 +161,21 @@ func (r *reclaimer) discardTogether(ctx context.Context, requests []*DeadRequest
 	if err != nil {
 		return err
 	}
-	unfinished := slices.DeleteFunc(ids, func(id paddock.ArenaID) bool {
-		was, is := before.Arenas[id], after.Arenas[id]
-		if was == nil || is == nil {
-			return true
+	var unfinished, missed []paddock.ArenaID
+	for _, id := range ids {
+		was, is, outcome := before.Arenas[id], after.Arenas[id], outcomes[id]
+		switch {
+		case was == nil || is == nil:
+		case !slices.Equal(was.Listed(), is.Listed()) || outcome.confirmed < len(was.Listed())-1:
+			unfinished = append(unfinished, id)
+		case outcome.confirmed < len(was.Listed()):
+			missed = append(missed, id)
+		case outcome.left.LiveBytes == 0 && is.Owner == 0:
+			unfinished = append(unfinished, id)
 		}
-		outcome := outcomes[id]
-		empty := outcome.left.LiveBytes == 0 && is.Owner == 0
-		return outcome.confirmed == len(was.Listed()) && slices.Equal(was.Listed(), is.Listed()) && !empty
-	})
-	if err := r.requestSweeps(ctx, unfinished); err != nil {
+	}
+	if err := errors.Join(r.requestSweeps(ctx, unfinished), r.requestSweepsForAbsent(ctx, missed)); err != nil {
 		return fmt.Errorf("request sweeps: %w", err)
 	}
 	return nil
-}
-
-func (r *reclaimer) requestSweeps(ctx context.Context, arenas []paddock.ArenaID) error {
-	if len(arenas) == 0 {
-		return nil
-	}
-	return r.store.Update(ctx, paddock.Control, func(tx kv.Tx) error {
-		for _, id := range arenas {
-			tx.Add(schema.SweepKey(id), 1)
-		}
-		return nil
-	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/job"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -50,6 +51,9 @@ type dispute struct {
 func (r *reclaimer) keepDigests(term context.Context, p paddock.Partition) {
 	c := &recounter{wanted: wait.NewBell(), ended: make(chan struct{}), disputes: map[paddock.ArenaID]dispute{}}
 	r.recounters.Store(p, c)
+	j := job.Begin(term, r.lookout.Jobs, job.Config[paddock.Partition]{Doing: "recount the digests of extents", Partition: p,
+		Name: func(p paddock.Partition) string { return fmt.Sprint("partition ", p) }, Again: func(...paddock.Partition) { c.wanted.Ring() }})
+	defer j.End()
 	kept := false
 	err := r.store.View(term, p, func(tx kv.Tx) error {
 		kept = schema.AreDigestsKept(tx, p)
@@ -63,8 +67,7 @@ func (r *reclaimer) keepDigests(term context.Context, p paddock.Partition) {
 		c.begun, c.busy = c.begun+1, true
 		c.mu.Unlock()
 		err := r.recount(term, p)
-		if err != nil {
-			r.trouble(term, "recount the digests of extents", err)
+		if j.Note(err, p); err != nil {
 			wait.For(term, sweepPause)
 		}
 		c.mu.Lock()

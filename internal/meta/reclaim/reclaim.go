@@ -10,7 +10,7 @@
 //     After a restore of the block servers it needs the originals, so those are kept while a copy is missing (originals.go).
 //
 // All the work is stored, and a row is removed only after its work is done, so a
-// new leader carries on from whatever it finds (backlog.go). When in doubt a duty leaves the
+// new leader carries on from whatever it finds (backlog.go), and what fails is set aside as package job says. When in doubt a duty leaves the
 // bytes where they are: a leak can be found later, and a wrong free cannot be undone.
 package reclaim
 
@@ -18,6 +18,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -53,6 +54,8 @@ type reclaimer struct {
 	discards   wait.Batcher[*DeadRequest]
 	// sweeping admits the sweeps that may be at work, and recounting one recount.
 	sweeping, recounting chan struct{}
+	// sweeper is nil unless this server leads the control partition.
+	sweeper atomic.Pointer[sweeper]
 	// recounters has a *recounter for each partition that this server leads.
 	recounters sync.Map
 	// whole has, for an arena that was seen to hold all that was moved into it, the runs of its servers at the time.

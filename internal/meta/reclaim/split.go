@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -22,9 +24,8 @@ const (
 	piecesPerSplit = 16
 )
 
-// A split is a row of schema.Thinned, with the piece that was there and the parts that a block server has made of it, if any.
+// A split is the piece that was under a row of schema.Thinned, and the parts that a block server has made of it, if any.
 type split struct {
-	row   kv.Key
 	piece schema.Piece
 	parts []schema.Piece
 }
@@ -36,50 +37,56 @@ func thinnedUnder(tx kv.Tx, row kv.Key) *namespace.Thinned {
 // splitThinned gives back the overwritten parts of p's pieces, for as long as this server leads it. It writes no data, so it works on full disks.
 func (r *reclaimer) splitThinned(term context.Context, p paddock.Partition) {
 	b := r.lookout.follow(term, r.store, p, schema.Thinned)
+	j := b.begin(term, "split a partly overwritten piece", "a piece of arena %d")
+	defer j.End()
 	b.drain(term, splitPause, func(rows []kv.Key) {
 		spread(term, rows, piecesPerSplit, transactionsAtOnce, 0, func(batch []kv.Key) {
-			var splits []split
-			for _, row := range batch {
-				if s, err := r.prepareSplit(term, row); err != nil {
-					r.retrySplit(term, b, err, row)
-				} else if s != nil {
-					splits = append(splits, *s)
-				}
-			}
-			if err := inHalves(splits, func(some []split) error { return r.commitSplits(term, p, some) }); err != nil {
-				r.retrySplit(term, b, err, batch...)
-			}
+			j.Do(batch, func() ([]kv.Failure[kv.Key], error) { return r.split(term, p, batch) })
 		})
 	})
 }
 
-// retrySplit leaves a piece that no copy has sound for the next scan of the table, since only a mend can help it.
-func (r *reclaimer) retrySplit(ctx context.Context, b *backlog, err error, rows ...kv.Key) {
-	if paddock.Transient(err) {
-		b.add(rows...)
-	} else if errors.Is(err, paddock.ErrGone) {
-		return // it has died or moved meanwhile
-	}
-	r.trouble(ctx, "split a partly overwritten piece", err)
-}
-
-// prepareSplit returns nil if the row is gone.
-func (r *reclaimer) prepareSplit(ctx context.Context, row kv.Key) (*split, error) {
-	snapshot, err := r.store.Snapshot(ctx, row.Partition())
+func (r *reclaimer) split(ctx context.Context, p paddock.Partition, rows []kv.Key) (failures []kv.Failure[kv.Key], _ error) {
+	found, err := r.readThinned(ctx, p, rows)
 	if err != nil {
 		return nil, err
 	}
-	view := snapshot.Tx(row.Partition())
-	isListed, thinned := view.Get(row) != nil, thinnedUnder(view, row)
-	err = view.Err()
-	switch snapshot.Close(); {
-	case !isListed:
-		return nil, err
-	case thinned == nil: // a damaged inode is left for the checker
-		return &split{row: row}, nil
+	splits := map[kv.Key]split{}
+	for row, thinned := range found {
+		if thinned == nil { // a damaged inode is left for the checker
+			splits[row] = split{}
+			continue
+		}
+		switch parts, err := r.resum(ctx, &block.ResumRequest{Piece: thinned.Piece, Parts: PartsOf(thinned.Extents)}); {
+		case err == nil:
+			splits[row] = split{thinned.Piece, parts}
+		case !errors.Is(err, paddock.ErrGone): // or else it has died or moved meanwhile
+			failures = append(failures, kv.Failure[kv.Key]{Item: row, Err: err})
+		}
 	}
-	parts, err := r.resum(ctx, &block.ResumRequest{Piece: thinned.Piece, Parts: PartsOf(thinned.Extents)})
-	return &split{row, thinned.Piece, parts}, err
+	setAside, err := kv.UpdateEach(ctx, r.store, p, slices.Sorted(maps.Keys(splits)), kv.Weighed(func(tx kv.Tx, row kv.Key) bool {
+		splits[row].commit(tx, row)
+		return true
+	}))
+	return append(failures, setAside...), err
+}
+
+// readThinned leaves out the rows that are gone.
+func (r *reclaimer) readThinned(ctx context.Context, p paddock.Partition, rows []kv.Key) (map[kv.Key]*namespace.Thinned, error) {
+	snapshot, err := r.store.Snapshot(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	found, view := map[kv.Key]*namespace.Thinned{}, snapshot.Tx(p)
+	for _, row := range rows {
+		if view.Reset(); view.Get(row) != nil {
+			found[row] = thinnedUnder(view, row)
+		} else if view.Err() != nil {
+			return nil, view.Err()
+		}
+	}
+	return found, nil
 }
 
 // PartsOf returns the runs of a piece that its extents use.
@@ -110,18 +117,13 @@ func (r *reclaimer) resum(ctx context.Context, request *block.ResumRequest) (_ [
 	return nil, cmp.Or(failure, error(paddock.ErrGone))
 }
 
-// commitSplits leaves the row of a piece that has changed since it was read. Whatever changed it has had the row heard of again.
-func (r *reclaimer) commitSplits(ctx context.Context, p paddock.Partition, splits []split) error {
-	return r.store.Update(ctx, p, func(tx kv.Tx) error {
-		for _, s := range splits {
-			thinned := thinnedUnder(tx, s.row)
-			if thinned != nil && !thinned.Piece.Equal(&s.piece) {
-				continue
-			}
-			if tx.Delete(s.row); thinned != nil {
-				thinned.Split(tx, s.parts)
-			}
-		}
-		return nil
-	})
+// commit leaves the row of a piece that has changed since it was read. Whatever changed it has had the row heard of again.
+func (s split) commit(tx kv.Tx, row kv.Key) {
+	thinned := thinnedUnder(tx, row)
+	if thinned != nil && !thinned.Piece.Equal(&s.piece) {
+		return
+	}
+	if tx.Delete(row); thinned != nil {
+		thinned.Split(tx, s.parts)
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -22,46 +21,17 @@ import (
 const (
 	sweepPause   = 500 * time.Millisecond
 	sweepsAtOnce = 8
-	// sweepPatience bounds each step of a sweep, which needs every partition. One that fails waits for sweepRetry.
+	// sweepPatience bounds each step of a sweep, which needs every partition.
 	sweepPatience = 30 * time.Second
-	sweepRetry    = 10 * time.Second
 	// crowdedPieces is one for each page of an arena. Only packing, as by compaction, makes more.
 	crowdedPieces = block.ArenaBytes / 4096
 )
 
-// sweepOnRequest carries out the stored requests to sweep, for as long as this server leads the control partition.
-func (r *reclaimer) sweepOnRequest(term context.Context) {
-	b := r.lookout.follow(term, r.store, paddock.Control, schema.Sweeps)
-	var mu sync.Mutex
-	failedAt := map[kv.Key]time.Time{}
-	b.drain(term, sweepPause, func(keys []kv.Key) {
-		maps.DeleteFunc(failedAt, func(_ kv.Key, at time.Time) bool { return time.Since(at) > sweepRetry })
-		due := slices.DeleteFunc(keys, func(k kv.Key) bool {
-			_, failed := failedAt[k]
-			if failed {
-				b.add(k)
-			}
-			return failed
-		})
-		var sweeps sync.WaitGroup
-		for _, k := range due {
-			if r.admitSweep(term) != nil {
-				break
-			}
-			sweeps.Go(func() {
-				defer func() { <-r.sweeping }()
-				if err := r.answerRequest(term, k); err != nil {
-					r.trouble(term, "sweep an arena", err)
-					b.add(k)
-					mu.Lock()
-					defer mu.Unlock()
-					failedAt[k] = time.Now()
-				}
-			})
-		}
-		sweeps.Wait()
-	})
-}
+var (
+	// errCopyAway is the outcome of a sweep that some copy has missed. With errOneCopyAway, all the others are done.
+	errCopyAway    = fmt.Errorf("a copy is away: %w", paddock.ErrUnavailable)
+	errOneCopyAway = fmt.Errorf("%w", errCopyAway)
+)
 
 // admitSweep comes before each sweep. Whoever it admits must take from r.sweeping afterwards.
 func (r *reclaimer) admitSweep(ctx context.Context) error {
@@ -71,28 +41,6 @@ func (r *reclaimer) admitSweep(ctx context.Context) error {
 	case <-ctx.Done():
 		return paddock.Interrupted(ctx)
 	}
-}
-
-// answerRequest sweeps, and then removes the request under k unless it has been made again meanwhile. Nothing else
-// removes one. If two sweeps could, the slower might take a new request for the one that both had read.
-func (r *reclaimer) answerRequest(ctx context.Context, k kv.Key) error {
-	var asked []byte
-	err := r.store.View(ctx, paddock.Control, func(tx kv.Tx) error {
-		asked = tx.Get(k)
-		return nil
-	})
-	if err == nil {
-		_, err = r.sweep(ctx, &SweepRequest{Arena: schema.Number[paddock.ArenaID](k, 0)})
-	}
-	if err != nil {
-		return err
-	}
-	return r.store.Update(striking(ctx, schema.Sweeps), paddock.Control, func(tx kv.Tx) error {
-		if asked != nil && bytes.Equal(asked, tx.Get(k)) {
-			tx.Delete(k)
-		}
-		return nil
-	})
 }
 
 // sweepNow is a sweep for a caller that may not wait for all of it. A stored request then stands in.
@@ -204,12 +152,17 @@ func (r *reclaimer) discardOrphans(ctx context.Context, l arena.Layout, id paddo
 	if err := r.confirmOrphans(ctx, id, record, Without(within(gaps, held), dead)); err != nil {
 		return 0, err
 	}
+	mostMissing := 0
 	for first := true; first || len(gaps) > 0; first = false {
 		n := min(len(gaps), piecesPerPage)
 		outcome := r.discard(ctx, l, []block.ArenaRanges{{Arena: id, Ranges: gaps[:n]}}, r.metrics.orphanBytes)[id]
-		if freed, gaps = freed+outcome.freed, gaps[n:]; outcome.confirmed < len(record.Listed()) {
-			err = fmt.Errorf("arena %d has a copy that is away: %w", id, paddock.ErrUnavailable)
-		}
+		freed, gaps, mostMissing = freed+outcome.freed, gaps[n:], max(mostMissing, len(record.Listed())-outcome.confirmed)
+	}
+	switch {
+	case mostMissing > 1:
+		err = errCopyAway
+	case mostMissing == 1:
+		err = errOneCopyAway
 	}
 	return freed, err
 }
@@ -254,7 +207,9 @@ func (r *reclaimer) drop(ctx context.Context, l arena.Layout, id paddock.ArenaID
 	}
 	for _, server := range holders {
 		_, failure := ask(ctx, r, l, server, block.Drop, &block.DropRequest{Arena: id})
-		err = errors.Join(err, failure)
+		if err = errors.Join(err, failure); paddock.Transient(failure) {
+			err = errors.Join(err, errCopyAway)
+		}
 	}
 	return true, err
 }
