@@ -91,6 +91,7 @@
 - [The scrubber took a huge directory in one slice](bug-the-scrubber-took-a-directory-whole.md)
 - [An exact copy on a bare mount point took the only copies of new files](bug-an-exact-copy-on-a-bare-mount-point-was-trusted.md)
 - [Healing waited for another partition, and then rested ten times as long](bug-healing-waited-for-another-partition.md)
+- [Sweeps for an absent copy never came to rest](bug-sweeps-for-an-absent-copy-never-rested.md)
 
 ## Attempts that failed
 

@@ -59,6 +59,7 @@
 - [A leader went on answering after replicas were seen to differ](bug-a-leader-answered-from-a-disputed-state.md)
 - [A rollback was believed after one answer, and for good](bug-a-rollback-was-believed-after-one-answer.md)
 - [A server's health was one bit](bug-health-was-one-bit.md)
+- [`status` said that all was well while background work was stuck](bug-status-said-nothing-of-stuck-work.md)
 
 ## Attempts that failed
 
