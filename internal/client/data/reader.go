@@ -110,6 +110,9 @@ func (r *Reader) fetch(ctx context.Context, part schema.Piece) (*block.ReadReply
 		}
 		r.placements.Add(part.Arena, placement.Addrs)
 		bytes, err := r.fetchFromAny(ctx, placement.Addrs, part, readPatience<<min(round, 5))
+		if errors.Is(err, paddock.ErrCorrupt) && len(part.Sums) > 1 && len(placement.Addrs) > 1 {
+			bytes, err = r.fetchInParts(ctx, placement.Addrs, part, readPatience<<min(round, 5))
+		}
 		if errors.Is(err, paddock.ErrUnavailable) {
 			r.rounds.Add(at, round)
 		} else {
@@ -150,6 +153,22 @@ func (r *Reader) fetchFromAny(ctx context.Context, addrs []string, part schema.P
 		r.report(ctx, part)
 	}
 	return nil, err
+}
+
+// fetchInParts goes a checksum at a time, since copies that are rotten in different places still make a sound one.
+func (r *Reader) fetchInParts(ctx context.Context, addrs []string, whole schema.Piece, patience time.Duration) (*block.ReadReply, error) {
+	joined := &block.ReadReply{Data: make([]byte, 0, whole.Length)}
+	for at, end := uint64(0), uint64(whole.Length); at < end; at += schema.SumBytes {
+		part, _ := whole.Covering(at, min(at+schema.SumBytes, end))
+		bytes, err := r.fetchFromAny(ctx, addrs, part, patience)
+		if err != nil {
+			return nil, err
+		}
+		joined.Data = append(joined.Data, bytes.Data...)
+		bytes.Free()
+	}
+	r.report(ctx, whole) // that has mended only the copy which was asked first
+	return joined, nil
 }
 
 // report has the bad copy of a piece mended, now or when a sound one is back. If the report is lost, the next reader or the scrubber makes another.

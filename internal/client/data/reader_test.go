@@ -1,6 +1,7 @@
 package data_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -98,6 +99,43 @@ func TestAReadThatIsQueuedBehindOthersIsNotSentAgain(t *testing.T) {
 		}
 		if reading.Wait(); asked.Load() != readers {
 			t.Errorf("%d reads took %d calls", readers, asked.Load())
+		}
+	})
+}
+
+func TestAReadIsPutTogetherFromTheSoundPartsOfAllCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net, frame := simnet.New(), bytes.Repeat([]byte("frame"), 100_000)
+		meta, reports := serve(t, net, "meta"), atomic.Int32{}
+		route.GetMap.Handle(meta, func(context.Context, *wire.Empty) (*route.Map, error) {
+			return &route.Map{Leads: []route.Lead{{Addr: "meta", Term: 1}}}, nil
+		})
+		api.Locate.Handle(meta, func(context.Context, *api.LocateRequest) (*api.Placement, error) {
+			return &api.Placement{Arena: 1, Addrs: []string{"block1", "block2"}}, nil
+		})
+		api.ReportDamage.Handle(meta, func(context.Context, *api.DamageReport) (*wire.Empty, error) {
+			reports.Add(1)
+			return nil, nil
+		})
+		copies := map[string][]byte{"block1": slices.Clone(frame), "block2": slices.Clone(frame)}
+		copies["block1"][10], copies["block2"][len(frame)-1] = '?', '?'
+		for name, held := range copies {
+			block.Read.Handle(serve(t, net, name), func(_ context.Context, request *block.ReadRequest) (*block.ReadReply, error) {
+				return &block.ReadReply{Data: slices.Clone(held[request.Offset:][:request.Length])}, nil
+			})
+		}
+		pool := wire.NewPool(net.Node("mount", paddock.RoleMount))
+		defer pool.Close()
+		reader := data.NewReader(route.New(pool, []string{"meta"}), pool)
+		extent := schema.Extent{Piece: schema.Piece{Arena: 1, Length: uint32(len(frame)), Sums: schema.Sums(frame)}}
+
+		into := make([]byte, len(frame)-7)
+		if err := reader.Read(t.Context(), extent, 7, into); err != nil || !bytes.Equal(into, frame[7:]) || reports.Load() == 0 {
+			t.Errorf("the read gave %v, and made %d reports", err, reports.Load())
+		}
+		copies["block2"][11] = '?'
+		if err := reader.Read(t.Context(), extent, 7, into); !errors.Is(err, paddock.ErrCorrupt) {
+			t.Errorf("a part that is rotten on both gave %v", err)
 		}
 	})
 }
