@@ -3,6 +3,7 @@ package arena
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -17,7 +18,7 @@ func (p *pass) catchUp(id paddock.ArenaID, record *schema.Arena, restarted []str
 	for _, name := range restarted {
 		err := p.mergeFromOthers(p.member(name), id, record)
 		if errs = append(errs, err); errors.Is(err, syscall.ENOSPC) {
-			p.overfull.Store(name, true)
+			return p.leaveFullServer(name, id, record, err)
 		}
 	}
 	if err := errors.Join(errs...); err != nil {
@@ -27,12 +28,41 @@ func (p *pass) catchUp(id paddock.ArenaID, record *schema.Arena, restarted []str
 	if err := p.prove(id, record, proof, restarted...); err != nil && !proof.leavesUnproved(err) {
 		return err
 	}
+	return nil
+}
+
+// leaveFullServer moves a copy that its server has no room to complete. It also has that server's strays dismissed,
+// since an old disk may be full of arenas that have since been deleted or moved.
+func (p *pass) leaveFullServer(name string, id paddock.ArenaID, record *schema.Arena, full error) error {
+	p.mu.Lock()
+	if now := p.healer.current; now != nil {
+		now.concludeOnce(name, (*pass).dismissStrays)
+	}
+	p.mu.Unlock()
+	if isMoving(record) {
+		return full
+	}
+	if err := p.beginAnyMove(id, record, []string{name}); err != nil {
+		return fmt.Errorf("%w, and %w", full, err)
+	}
+	record, err := p.readArena(p.ctx, id)
+	if err != nil || record == nil || !isMoving(record) {
+		return err
+	}
+	p.involve(record)
+	return p.finishMove(p.member(record.In(schema.Filling)[0]), id, record)
+}
+
+// noteCaughtUp is given a record that was read after the plan, or nil if the arena is gone.
+func (p *pass) noteCaughtUp(id paddock.ArenaID, record *schema.Arena) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, name := range restarted {
-		p.lagging[name]--
+	for name, arenas := range p.lagging {
+		if _, lags := arenas[id]; lags && (record == nil || !slices.Contains(record.In(schema.Behind, schema.Suspect), name)) {
+			delete(arenas, id)
+			p.concludeIfDue(name)
+		}
 	}
-	return nil
 }
 
 // mergeFromOthers takes what it can from those that are up, and fails unless all of them are.

@@ -1,21 +1,33 @@
 package arena
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 )
 
+// concludeIfDue concludes a server as soon as its own arenas have been seen to, whatever others still need. The caller holds the lock.
+func (p *pass) concludeIfDue(name string) {
+	if p.isCurrent() && len(p.lagging[name]) == 0 && p.awaited[name] == 0 {
+		p.concludeOnce(name, (*pass).conclude)
+	}
+}
+
+func (p *pass) concludeOnce(name string, work func(*pass, member) error) {
+	if i, found := slices.BinarySearchFunc(p.began, name, func(m member, name string) int { return cmp.Compare(m.name, name) }); found && !p.concluded[name] {
+		p.concluded[name] = true
+		p.startChore(chore{"conclude", name}, func(own *pass) error { return work(own, p.began[i]) })
+	}
+}
+
 // conclude records what the pass has done for one server.
 func (p *pass) conclude(m member) error {
-	if _, overfull := p.overfull.Load(m.name); overfull && p.ctx.Err() == nil {
-		// An old disk may be full of arenas that have since been deleted or moved, and cannot catch up until they go.
-		return p.dismissStrays(m)
-	}
-	if p.ctx.Err() != nil || p.damaged != nil || p.lagging[m.name] > 0 || m.up && (!m.judged() || m.isUnchecked()) {
+	if p.ctx.Err() != nil || p.damaged != nil || m.up && (!m.judged() || m.isUnchecked()) {
 		return p.ctx.Err()
 	}
 	if err := p.acceptDisk(m); err != nil {
@@ -42,7 +54,7 @@ func (p *pass) tidy(m member) error {
 	p.change(m.name, func(m *member) { m.tidied = err == nil && kept == nil })
 	if err == nil && m.behind() {
 		if m.standsIn() {
-			p.rescan.Store(true)
+			p.wantRescan()
 		}
 		err = p.changeServer(m.name, func(s *schema.BlockServer) {
 			if now := p.member(m.name); now.said.Boot == m.said.Boot && s.Judged == m.said.Boot {

@@ -103,7 +103,7 @@ func (p *pass) dismissStrays(m member) error {
 		} else if !record.Lists(m.name) && isShort(record, p.Copies) {
 			first = cmp.Or(first, fmt.Errorf("arena %d has too few copies to give one up", listed.Arena))
 		} else if !record.Lists(m.name) {
-			first = cmp.Or(first, p.countHealed(p.dismiss(m, listed.Arena, record)))
+			first = cmp.Or(first, p.workOn(listed.Arena, record, m.name, func(own *pass) error { return own.countHealed(own.dismiss(m, listed.Arena, record)) }))
 		}
 		return p.ctx.Err() == nil
 	})
@@ -122,26 +122,17 @@ func (p *pass) countHealed(outcome error) error {
 
 // eachCopy visits what the server holds, with the arena's record or nil, for as long as visit returns true.
 func (p *pass) eachCopy(m member, visit func(block.Listed, *schema.Arena) bool) error {
-	for request := (block.ListRequest{}); ; {
-		page, err := block.List.Call(p.ctx, p.client(m), &request)
-		if err != nil {
-			return err
-		}
-		ids := make([]paddock.ArenaID, len(page.Copies))
-		for i, listed := range page.Copies {
-			ids[i], request.After = listed.Arena, listed.Arena
+	return p.eachPage(p.ctx, m, func(page []block.Listed) (bool, error) {
+		ids := make([]paddock.ArenaID, len(page))
+		for i, listed := range page {
+			ids[i] = listed.Arena
 		}
 		records, err := p.readArenas(p.ctx, ids...)
-		if err != nil {
-			return err
-		}
 		for i, record := range records {
-			if !visit(page.Copies[i], record) {
-				return nil
+			if !visit(page[i], record) {
+				return false, nil
 			}
 		}
-		if !page.More {
-			return nil
-		}
-	}
+		return true, err
+	})
 }

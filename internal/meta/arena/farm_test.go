@@ -55,8 +55,9 @@ type farm struct {
 	stops   map[string]func()
 	// pieces has what was confirmed.
 	pieces []schema.Piece
-	// tooFewHosts applies from the metadata server's next start.
+	// tooFewHosts and proofs apply from the metadata server's next start.
 	tooFewHosts bool
+	proofs      arena.Pieces
 	toll        toll
 }
 
@@ -101,7 +102,7 @@ func (f *farm) startMeta() {
 	})
 	f.expect(err, nil)
 	f.metrics = prometheus.NewRegistry()
-	f.store, f.arenas = s, arena.New(arena.Config{Store: s, Pool: pool, Server: server, Holders: lease.NewHolders(s), Copies: f.copies, TooFewHosts: f.tooFewHosts, Grace: grace, Metrics: f.metrics})
+	f.store, f.arenas = s, arena.New(arena.Config{Store: s, Pool: pool, Server: server, Holders: lease.NewHolders(s), Copies: f.copies, TooFewHosts: f.tooFewHosts, Pieces: f.proofs, Grace: grace, Metrics: f.metrics})
 	keeper := lease.NewKeeper(lease.Config{DB: s, Server: server, Length: time.Minute, FenceArenas: f.arenas.Fence, Log: quiet})
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) {
 		if p == paddock.Control {

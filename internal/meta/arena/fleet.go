@@ -37,9 +37,13 @@ func (t *term) member(name string) member {
 }
 
 // fleet returns every member, in the order of their names.
-func (t *term) fleet() (members []member) {
+func (t *term) fleet() []member {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.fleetLocked()
+}
+
+func (t *term) fleetLocked() (members []member) {
 	for _, name := range slices.Sorted(maps.Keys(t.members)) {
 		members = append(members, *t.members[name])
 	}
@@ -82,11 +86,11 @@ func (t *term) reload(ctx context.Context) error {
 		}
 		if record.Orders != m.record.Orders {
 			m.empty, m.tidied = false, false
-			t.healer.restart()
+			t.healer.restart(name)
 		}
 		if m.record.Domain != "" && record.Domain != m.record.Domain {
 			m.doubted = true // until the healer has judged its arenas by the new domain
-			t.healer.restart()
+			t.healer.restart(name)
 		}
 		wasBehind := m.behind()
 		// A change whose outcome was unknown may have been stored after all. And the last plan counted all arenas of a server that was behind as at risk.
@@ -249,11 +253,12 @@ func (t *term) notice(before member, m *member, whyDown error) {
 		t.healer.wanted.Ring()
 	}
 	if m.lost() != before.lost() || m.said.Boot != before.said.Boot {
-		t.healer.restart()
+		t.healer.restart(m.name)
 	}
 	switch {
 	case before.up && !m.up:
 		t.Log.Warn("block server is down", "server", m.name, "err", whyDown)
+		t.reviewLanes()
 	case m.overdue && !before.overdue:
 		t.Log.Warn("block server is lost, so its copies will be rebuilt", "server", m.name, "after", t.Grace)
 	case m.up && !before.up && before.said.Boot != 0:

@@ -105,7 +105,7 @@ func (t *term) checkKeeping() error {
 	return nil
 }
 
-// keepLoop does nothing but its audits while no file has a reservation.
+// keepLoop does nothing but its audits while no file has a reservation, and no server is being refilled.
 func (t *term) keepLoop() {
 	k, following := t.keeper, time.NewTicker(probePause)
 	defer following.Stop()
@@ -123,7 +123,7 @@ func (t *term) keepLoop() {
 		case <-t.ctx.Done():
 			return
 		}
-		keepsAny := slices.ContainsFunc(t.fleet(), func(m member) bool { return m.up && m.said.Kept.WantedBytes > 0 })
+		keepsAny := slices.ContainsFunc(t.fleet(), func(m member) bool { return m.up && m.said.Kept.WantedBytes+m.owedBytes() > 0 })
 		if len(orders) == 0 && sum(k.kept) == 0 && k.totalBytes.Load() == 0 && !keepsAny {
 			continue
 		}
@@ -244,11 +244,11 @@ func (t *term) judge(fleet []member, orders []*keepOrder) (wanted []uint64, allF
 // tellServers lets no server give up room until all the others have theirs. For a grant, each one must answer for its part.
 func (t *term) tellServers(fleet []member, plan keepingPlan, grants bool) error {
 	mayRaise := func(m member) bool {
-		return m.said.Kept.Serial == 0 || plan.bytes[m.name] >= m.said.Kept.WantedBytes
+		return m.said.Kept.Serial == 0 || plan.bytes[m.name]+m.owedBytes() >= m.said.Kept.WantedBytes
 	}
 	tell := func(raising bool) error {
 		return errors.Join(inParallel(fleet, func(_ int, m member) error {
-			bytes, was := plan.bytes[m.name], m.said.Kept
+			bytes, was := plan.bytes[m.name]+m.owedBytes(), m.said.Kept
 			if raising && !mayRaise(m) {
 				bytes = was.WantedBytes
 			}

@@ -82,7 +82,7 @@ func whyNotKeep(fleet []member, copies int, bytes uint64) error {
 	return errNoRoomToKeep
 }
 
-// A keepingPlan says how much room each server is to keep, and whether they have that much.
+// A keepingPlan says how much room each server is to keep for reservations, and whether they have that much.
 type keepingPlan struct {
 	bytes    map[string]uint64
 	suffices bool
@@ -103,10 +103,29 @@ func planKeeping(fleet []member, copies int, totalBytes uint64) keepingPlan {
 			part := uint64(math.Ceil(float64(room) * (float64(totalBytes) / float64(certain))))
 			plan.bytes[m.name] = min(part, room, totalBytes) + keptSlackBytes
 		case awaitsServer && m.said.Kept.Serial != 0:
-			plan.bytes[m.name] = min(most, m.said.Kept.WantedBytes)
+			plan.bytes[m.name] = min(most, m.said.Kept.WantedBytes-min(m.said.Kept.WantedBytes, m.owedBytes()))
 		default:
 			plan.bytes[m.name] = most
 		}
 	}
 	return plan
+}
+
+// keepsTooMuch reports whether ordinary writes will find room once the servers that are away have returned, and all have been told anew what to keep.
+func keepsTooMuch(fleet []member, copies int, totalBytes uint64) bool {
+	if !slices.ContainsFunc(fleet, func(m member) bool { return m.available() && m.said.Kept.Bytes > 0 }) {
+		return false
+	}
+	fleet = slices.Clone(fleet)
+	for i, m := range fleet {
+		if m.isAway() && m.unheard() {
+			fleet[i].said.FreeBytes = totalBytes + 2*keptSlackBytes // as much as can matter
+		}
+		fleet[i].up = m.up || m.isAway()
+	}
+	plan := planKeeping(fleet, copies, totalBytes)
+	fleet = slices.DeleteFunc(fleet, func(m member) bool {
+		return !m.available() || !m.said.Fits(block.ForReservations, plan.bytes[m.name]+m.leastOwedBytes()+block.MinFreeBytes)
+	})
+	return len(roomByDomain(fleet, member.keepable)) >= copies
 }

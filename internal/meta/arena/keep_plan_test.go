@@ -1,9 +1,14 @@
 package arena
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"testing"
+
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
 )
 
 func TestKeptRoomHoldsTheReservationsWhereverEachPieceGoes(t *testing.T) {
@@ -52,6 +57,33 @@ func TestNoReservationCountsOnTheRoomThatARefillNeeds(t *testing.T) {
 	for bytes, want := range map[uint64]error{30 * mib: nil, 80 * mib: errRoomIsAway, 120 * mib: errNoRoomToKeep} {
 		if got := whyNotKeep([]member{emptied, full}, 2, bytes); got != want {
 			t.Errorf("a reservation of %d MiB gets %v, not %v", bytes/mib, got, want)
+		}
+	}
+}
+
+func TestWritersWaitWhileRoomIsKeptInThePlaceOfALateServer(t *testing.T) {
+	const mib = 1 << 20
+	for _, test := range []struct {
+		late        string
+		reservedMiB uint64
+		want        error
+	}{
+		{"heard", 2100, paddock.ErrBusy},
+		{"unheard", 2100, paddock.ErrBusy},
+		{"lost", 2100, syscall.ENOSPC},
+		{"heard", 2490, syscall.ENOSPC},
+	} {
+		leader := &term{Manager: &Manager{Config: Config{Copies: 2}}, keeper: newKeeper(1), members: map[string]*member{}, random: rand.New(rand.NewPCG(1, 2))}
+		leader.keeper.totalBytes.Store(test.reservedMiB * mib)
+		for i := range 6 {
+			m := &member{name: fmt.Sprint(i), up: i > 0, overdue: i == 0 && test.late == "lost"}
+			if m.record.Domain = m.name; m.up || test.late != "unheard" {
+				m.said.Boot, m.said.Kept = 1, block.Kept{Serial: 1, WantedBytes: test.reservedMiB * mib, Bytes: 1000 * mib}
+			}
+			leader.members[m.name] = m
+		}
+		if _, err := leader.findSite(nil, block.ForWrites); !errors.Is(err, test.want) {
+			t.Errorf("%+v: got %v", test, err)
 		}
 	}
 }

@@ -166,7 +166,7 @@ func (m *Manager) lead(ctx context.Context) {
 		Manager: m, ctx: ctx, orders: make(chan *order), tallyOrders: make(chan tallyOrder), reloading: make(chan struct{}, 1),
 		refusals: rate.Sometimes{Interval: refusalPause},
 		keeper:   newKeeper(m.Store.Partitions()),
-		healer:   healer{wanted: wait.NewBell(), scanned: make(chan struct{}), mayLookOver: lookOverCopies},
+		healer:   newHealer(),
 		random:   rand.New(rand.NewPCG(m.Seed, uint64(time.Now().UnixNano()))),
 		members:  map[string]*member{}, settling: map[paddock.Epoch]bool{}, endChecks: map[uint64]*endCheck{},
 	}
@@ -180,6 +180,7 @@ func (m *Manager) lead(ctx context.Context) {
 	t.spawn(t.keepLoop)
 	t.spawn(t.reviewLoop)
 	t.spawn(t.healLoop)
+	t.spawn(t.refillLoop)
 	t.spawn(t.reachLoop)
 	t.spawn(t.tallyLoop)
 	t.mu.Unlock()

@@ -34,6 +34,8 @@ type member struct {
 	firstToken paddock.Token
 	// uncheckedBoot is a run that may be on a copy of its disk from the last second: see lastwrites.go.
 	uncheckedBoot uint64
+	// debt is what its refill needs: see refill.go.
+	debt debt
 	// filling is how many copies it is being given now.
 	filling int
 	// empty says that no arena lists it or has missed it, and that none will while it stays as it is.

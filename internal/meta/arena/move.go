@@ -26,11 +26,14 @@ var errNoRoom = errors.New("no block server in another failure domain has room f
 //  2. The new server merges from the others, which ends any tenure.
 //  3. The old copy becomes Missed, and the new one Unproved. Only after a proof is the old one dropped (missed.go, dismiss.go).
 //
-// An arena that has too few copies is given one more by a move from noServer.
+// An arena that has too few copies is given one more by a move from noServer. One that has a copy to spare needs only the last step.
 
 // beginAnyMove passes over the copies that have nowhere to go, since each may go to other failure domains than the rest.
 func (p *pass) beginAnyMove(id paddock.ArenaID, record *schema.Arena, leavers []string) error {
 	for _, leaving := range leavers {
+		if isSurplus(record, leaving, p.member, p.Copies) {
+			return p.unlistSurplus(p.member(leaving), id, record)
+		}
 		if _, err := p.beginMove(id, record, leaving, func(member) bool { return true }); !errors.Is(err, errNoRoom) {
 			return err
 		}
@@ -93,10 +96,31 @@ func (p *pass) finishMove(joining member, id paddock.ArenaID, record *schema.Are
 	} else if err != nil {
 		return err
 	}
+	return errors.Join(p.unlist(old, id, record), full)
+}
+
+// unlistSurplus first ends any tenure, as a merge would, since its writer would go on writing to the copy.
+func (p *pass) unlistSurplus(old member, id paddock.ArenaID, record *schema.Arena) error {
+	if record.Owner != 0 {
+		lent := tenure{tenureID: tenureID{record.Owner, record.Token}, Tenure: schema.Tenure{Arena: id}}
+		for _, name := range record.Listed() {
+			if m := p.member(name); !m.lost() {
+				lent.addrs = append(lent.addrs, m.record.Addr)
+			}
+		}
+		if _, err := p.closeTenure(p.ctx, lent); err != nil {
+			return err
+		}
+	}
+	return p.unlist(old, id, record)
+}
+
+// unlist is the last step of a move.
+func (p *pass) unlist(old member, id paddock.ArenaID, record *schema.Arena) error {
 	record, err := p.relist(id, record.Version, func(_ kv.Tx, record *schema.Arena) error {
 		record.Copies = slices.DeleteFunc(record.Copies, func(c schema.Copy) bool { return c.Server == old.name })
 		for i, c := range record.Copies {
-			if c.Server == joining.name {
+			if c.State == schema.Filling {
 				record.Copies[i] = schema.Copy{Server: c.Server, State: schema.Unproved}
 			}
 		}
@@ -108,10 +132,13 @@ func (p *pass) finishMove(joining member, id paddock.ArenaID, record *schema.Are
 	if err == nil && record != nil && old.up && !old.abandoned() { // now, so that its room comes back as a drain goes on
 		err = p.takeOffer(old, id, record)
 	}
-	return errors.Join(err, full)
+	return err
 }
 
 func (p *pass) fill(joining member, leaving string, id paddock.ArenaID, record *schema.Arena) error {
+	if !joining.up {
+		return fmt.Errorf("%s is down", joining.name)
+	}
 	sources, err := p.sources(without(record.Listed(), joining.name), leaving)
 	if err != nil {
 		return err
@@ -141,23 +168,6 @@ func (p *pass) sources(copies []string, leaving string) (addrs []string, err err
 		return nil, err
 	}
 	return addrs, nil
-}
-
-// sourceOf returns the server that comes first among the sources of a step, if that is a move.
-func sourceOf(record *schema.Arena, next step, servers roll) string {
-	if next.stage != moving {
-		return noServer
-	}
-	leaving := next.servers[0]
-	if next.action == finishMove {
-		leaving = record.CopyOn(leaving).Replaces
-	}
-	for _, name := range append([]string{leaving}, filled(record)...) {
-		if servers(name).up {
-			return name
-		}
-	}
-	return noServer
 }
 
 // relist changes the arena's copies, if they are still those of the given version. It returns nil if the arena is gone.

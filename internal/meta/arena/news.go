@@ -154,18 +154,22 @@ func (p *pass) digests(m member, ids []paddock.ArenaID) (map[paddock.ArenaID]uin
 
 // storeDamage has the copies read in which the server has found a bad piece.
 func (p *pass) storeDamage(m member) error {
-	if !m.up || len(m.said.Damaged) == 0 {
+	// A proof that is under way may have passed the piece, and would then call the copy whole. So its server keeps that news for now.
+	damaged := slices.DeleteFunc(slices.Clone(m.said.Damaged), p.isBeingHealed)
+	if !m.up || len(damaged) == 0 {
 		return nil
 	}
-	err := p.changeAll(m.said.Damaged, func(record *schema.Arena) bool {
+	err := p.changeAll(damaged, func(record *schema.Arena) bool {
 		c := record.CopyOn(m.name)
 		return c != nil && toBeRead(c)
 	})
 	if err == nil {
-		_, err = ask(p.ctx, p.client(m), block.ClearDamage, &block.Arenas{IDs: m.said.Damaged})
+		_, err = ask(p.ctx, p.client(m), block.ClearDamage, &block.Arenas{IDs: damaged})
 	}
 	if err == nil {
-		p.change(m.name, func(m *member) { m.said.Damaged = nil })
+		p.change(m.name, func(m *member) {
+			m.said.Damaged = slices.DeleteFunc(slices.Clone(m.said.Damaged), func(id paddock.ArenaID) bool { return slices.Contains(damaged, id) })
+		})
 	}
 	return err
 }

@@ -139,6 +139,9 @@ func (t *term) whyNoSite(purpose block.Purpose) error {
 	if len(t.choose(t.Copies, nil, taking(block.ForFiles))) == t.Copies {
 		return errSetAside
 	}
+	if purpose == block.ForWrites && keepsTooMuch(t.fleetLocked(), t.Copies, t.keeper.totalBytes.Load()) {
+		return fmt.Errorf("the room that is left is kept in the place of a block server that is down, or for a refill that may need less: %w", paddock.ErrBusy)
+	}
 	return fmt.Errorf("the block servers are full: %w", syscall.ENOSPC)
 }
 

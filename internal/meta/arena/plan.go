@@ -10,36 +10,22 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // maxCounted bounds the rows that a pass reads only to count the arenas at risk. It is more than a server of 20 TB has.
 const maxCounted = 1 << 17
 
-// A task is an arena that a pass has to see to.
-type task struct {
-	arena  paddock.ArenaID
-	atRisk bool
-	// upCopies counts its listed servers that are up.
-	upCopies int
-	// source is the server that a move will read, or noServer for any other step.
-	source string
-	// failure is that of its steps in earlier stages.
-	failure error
-}
-
 // A plan is what a pass found in the indexes.
 type plan struct {
-	// tasks has each arena under the stage of its next step, and planned counts them.
-	tasks   [healed][]task
-	planned int
+	// tasks has the next step of each arena.
+	tasks []task
 	// seen has every arena whose record was read, and whether it is at risk.
 	seen map[paddock.ArenaID]bool
 	// placed has the servers on which some arena has a copy, in any state.
 	placed map[string]bool
 	// doubted has the servers that are to be shown as catching up, and unproved those that are not known to hold all of some arena.
 	doubted, unproved map[string]bool
-	// lagging counts each server's copies that are Behind or Suspect. Once the work has begun, the term's lock guards it.
-	lagging map[string]int
 	// salvaged says that, as the plan began, fsck had yet to look for what a salvage forgot. So placed may lack some arenas.
 	// unsure says why that is not known.
 	salvaged bool
@@ -49,12 +35,28 @@ type plan struct {
 	// damaged names an arena whose record does not decode, if there is one.
 	damaged error
 	took    time.Duration
+
+	// The rest follows the work, and is guarded by the term's lock once that has begun.
+
+	// lagging has each server's copies that are Behind or Suspect, and the server that it is best caught up from, or noServer.
+	lagging map[string]map[paddock.ArenaID]string
+	// awaited counts, for each server, the tasks that it waits for before it is concluded.
+	awaited   map[string]int
+	concluded map[string]bool
+	// changedLanes may have a task that can be begun.
+	changedLanes map[lane]bool
+	isTidying    bool
+	// settled rings once no task waits and no job runs.
+	settled wait.Bell
 }
 
 // makePlan finds the arenas that need work: those in schema.Unhealed, those on departing servers, and some that have too few copies.
 func (p *pass) makePlan() error {
 	began := time.Now()
-	p.plan = plan{seen: map[paddock.ArenaID]bool{}, placed: map[string]bool{}, doubted: map[string]bool{}, unproved: map[string]bool{}, lagging: map[string]int{}}
+	p.plan = &plan{
+		seen: map[paddock.ArenaID]bool{}, placed: map[string]bool{}, doubted: map[string]bool{}, unproved: map[string]bool{},
+		lagging: map[string]map[paddock.ArenaID]string{}, awaited: map[string]int{}, concluded: map[string]bool{}, changedLanes: map[lane]bool{}, settled: wait.NewBell(),
+	}
 	defer func() { p.took = time.Since(began) }()
 	err := p.view(p.ctx, func(tx kv.Tx) error {
 		p.salvaged = schema.Salvaged.Read(tx, paddock.Control) != 0
@@ -161,7 +163,6 @@ func (p *pass) planArena(a stored, servers roll) {
 		return
 	}
 	short, hasGoodCopy, atRisk := isShort(a.record, p.Copies), false, isUnhealed(a.record, servers, p.Copies)
-	upCopies := 0
 	for _, c := range a.record.Copies {
 		m := servers(c.Server)
 		p.placed[m.name] = true
@@ -172,21 +173,21 @@ func (p *pass) planArena(a stored, servers roll) {
 		case schema.Missed:
 			continue
 		case schema.Behind, schema.Suspect:
-			p.lagging[m.name]++
+			if p.lagging[m.name] == nil {
+				p.lagging[m.name] = map[paddock.ArenaID]string{}
+			}
+			p.lagging[m.name][a.id] = bestSource(a.record, m.name, servers)
 			fallthrough
 		case schema.Unproved:
 			p.unproved[m.name] = true
-		}
-		if m.up {
-			upCopies++
 		}
 		hasGoodCopy = hasGoodCopy || m.up && !m.standsIn() || m.whole() && c.State == schema.Whole
 		atRisk = atRisk || !m.whole()
 	}
 	p.seen[a.id], p.missing = atRisk, p.missing || !hasGoodCopy
-	if next := nextStep(a.record, servers, p.Copies, moving); next.stage != healed {
-		p.tasks[next.stage] = append(p.tasks[next.stage], task{arena: a.id, atRisk: atRisk, upCopies: upCopies, source: sourceOf(a.record, next, servers)})
-		p.planned++
+	if t := taskFor(a.id, a.record, nextStep(a.record, servers, p.Copies, moving), servers); t != nil {
+		t.atRisk = atRisk
+		p.tasks = append(p.tasks, *t)
 	}
 }
 
@@ -226,8 +227,11 @@ func (p *pass) countAtRisk() (int, error) {
 func (p *pass) publishPlan(atRisk int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.healer.atRisk, p.healer.healed, p.healer.pending = atRisk, 0, p.planned
-	p.healer.unsound = 0
+	if len(p.healer.waiting)+len(p.healer.running) == 0 {
+		p.healer.healed = 0
+	}
+	p.healer.current, p.healer.waiting = nil, nil
+	p.healer.atRisk, p.healer.pending, p.healer.unsound = atRisk, len(p.tasks), 0
 	if p.damaged != nil {
 		p.healer.pending++
 	}

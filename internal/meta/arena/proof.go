@@ -10,6 +10,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A merge compares ranges, and not bytes. It cannot tell a sound copy from one that is rotten, cut
@@ -62,6 +63,8 @@ type Proof struct {
 	Retry bool
 	// ByStoredSums is as in block.VerifyRequest.
 	ByStoredSums bool
+	// AwaitLongTurn, if set, is to be called as soon as the arena is seen to have very many pieces, so that other arenas need not wait for it.
+	AwaitLongTurn func() error
 }
 
 // prove checks the arena's listed copies, and stores the outcome in its record. The proof needs only its options set.
@@ -124,28 +127,56 @@ func (proof Proof) leavesUnproved(outcome error) bool {
 }
 
 // askPieces asks for a seal if the proof needs one: an idle writer would take a minute. Once a partition
-// has been silent, the pass's other proofs fail at once, or rebuilds would queue behind their waits.
+// has been silent, other proofs fail at once until it answers, or moves would queue behind their waits.
 func (p *pass) askPieces(proof Proof) error {
 	if p.Pieces == nil {
 		return nil
 	}
-	if err := p.silentPartition.Load(); err != nil {
-		return *err
+	p.mu.Lock()
+	err := p.healer.silentPartition
+	p.mu.Unlock()
+	if err != nil {
+		return err
 	}
-	err := p.Pieces.Prove(p.ctx, proof)
+	proof.AwaitLongTurn = p.awaitLongTurn
+	err = p.Pieces.Prove(p.ctx, proof)
 	switch {
 	case errors.Is(err, ErrUnsealed):
 		p.AskToSeal(proof.Record.Owner, proof.Record.Token)
-	case errors.Is(err, ErrSilentPartition):
-		p.silentPartition.Store(&err)
+	case errors.Is(err, ErrSilentPartition) && p.ctx.Err() == nil:
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.healer.silentPartition == nil {
+			p.healer.silentPartition = err
+			p.spawn(p.awaitPartitions)
+		}
 	}
 	return err
 }
 
 // doubt has the servers shown as catching up until the next plan, which goes by what is stored.
 func (p *pass) doubt(names ...string) {
-	p.rescan.Store(true)
+	p.wantRescan()
 	for _, name := range names {
 		p.change(name, func(m *member) { m.doubted = true })
 	}
+}
+
+// wantRescan has another pass follow this one.
+func (p *pass) wantRescan() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.healer.rescan = true
+}
+
+// awaitPartitions ends the silence once every partition has answered.
+func (t *term) awaitPartitions() {
+	for p := range paddock.Partition(t.Store.Partitions()) {
+		for t.Store.View(t.ctx, p, func(tx kv.Tx) error { WentBack(tx, p); return nil }) != nil && wait.For(t.ctx, probePause) {
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.healer.silentPartition = nil
+	t.healer.wanted.Ring()
 }

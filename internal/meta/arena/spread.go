@@ -83,18 +83,22 @@ func (p *pass) donate(donor member, owed []member, excess map[string]int64) erro
 		}
 		// Evenness is no reason to leave an arena on disks that may all be mount points: see standin.go.
 		isSafe := !donor.established() || slices.ContainsFunc(without(record.Listed(), donor.name), func(name string) bool { return p.member(name).established() })
-		record, err := p.beginMove(listed.Arena, record, donor.name, func(m member) bool {
-			return (isSafe || m.established()) && slices.Contains(partners, m.name) && excess[m.name] < 0 && size < excess[donor.name]-excess[m.name]
-		})
-		if err == nil && record != nil {
+		err := p.workOn(listed.Arena, record, donor.name, func(p *pass) error {
+			record, err := p.beginMove(listed.Arena, record, donor.name, func(m member) bool {
+				return (isSafe || m.established()) && slices.Contains(partners, m.name) && excess[m.name] < 0 && size < excess[donor.name]-excess[m.name]
+			})
+			if err != nil || record == nil {
+				return err
+			}
+			p.involve(record)
 			joining := p.member(record.In(schema.Filling)[0])
 			p.mu.Lock()
 			excess[donor.name] -= size
 			excess[joining.name] += size
 			p.mu.Unlock()
-			err = p.finishMove(joining, listed.Arena, record)
-		}
-		if !errors.Is(err, errNoRoom) {
+			return p.finishMove(joining, listed.Arena, record)
+		})
+		if !errors.Is(err, errNoRoom) && !errors.Is(err, errBeingHealed) {
 			moveErr = err
 		}
 		p.mu.Lock()

@@ -192,7 +192,7 @@ func (p *pass) keepSureCopy(stray member, id paddock.ArenaID, record *schema.Are
 	if stray.established() && !isMoving(record) {
 		leaving := listed[max(0, findCopy(func(m member) bool { return m.record.Domain == stray.record.Domain }))]
 		if _, err := p.beginMove(id, record, leaving, func(m member) bool { return m.name == stray.name }); !errors.Is(err, errNoRoom) {
-			p.rescan.Store(true)
+			p.wantRescan()
 			return cmp.Or(err, errPutOff)
 		}
 	}

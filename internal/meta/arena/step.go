@@ -13,7 +13,7 @@ import (
 //
 //	the copy that it replaces ──► Missed ──► (none), after an offer, a proof without it, or the operator's order
 
-// A stage is a kind of step. A pass takes them in this order, which puts those that restore copies before those that read much.
+// A stage is a kind of step. An arena takes them in this order, which puts those that restore copies before those that read much.
 type stage int
 
 const (
@@ -124,6 +124,18 @@ func leavers(record *schema.Arena, servers roll, copies int) []string {
 		leavers = append(leavers, noServer)
 	}
 	return leavers
+}
+
+// isSurplus reports whether the arena has enough copies without the leaving one, as after their number has been lowered.
+// Only listed copies are read, so one that is up stays until the rest are whole.
+func isSurplus(record *schema.Arena, leaving string, servers roll, copies int) bool {
+	var domains []string
+	for _, name := range without(record.Listed(), leaving) {
+		if m := servers(name); m.available() && (!servers(leaving).up || m.judged() && record.CopyOn(name).State == schema.Whole) {
+			domains = append(domains, m.record.Domain)
+		}
+	}
+	return leaving != noServer && len(distinct(domains)) >= copies
 }
 
 func (servers roll) domainOf(name string) string { return servers(name).record.Domain }

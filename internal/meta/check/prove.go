@@ -49,7 +49,7 @@ func (r *Rescuer) Prove(ctx context.Context, proof arena.Proof) error {
 
 // provePublished is provePieces for the whole arena.
 func (r *Rescuer) provePublished(ctx context.Context, proof arena.Proof) (published []block.Range, unsound error) {
-	batches, err := r.ownersIn(ctx, proof.Arena)
+	batches, err := r.ownersIn(ctx, proof)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -92,17 +93,35 @@ const (
 	tinyBatchBytes      = 64 << 10
 )
 
+// longProofPieces are more than an arena has pages, so only packed ones come to so many. Their rows take longer to read than their bytes.
+const longProofPieces = block.ArenaBytes/(4<<10) + 1
+
 // ownersIn returns the keys of the arena's pieces, in batches that each lie in one partition.
 // A batch is a range, so that it also has the parts of any piece that is split before it is read.
-func (r *Rescuer) ownersIn(ctx context.Context, id paddock.ArenaID) (batches []kv.Range, err error) {
-	ctx, cancel := context.WithTimeout(ctx, blockPatience) // a partition may have no leader
-	defer cancel()
+func (r *Rescuer) ownersIn(ctx context.Context, proof arena.Proof) (batches []kv.Range, err error) {
+	// A partition may have no leader. One that goes on answering has as long as its rows take.
+	scanning, stop := context.WithCancel(ctx)
+	defer stop()
+	patience := time.AfterFunc(blockPatience, stop)
+	defer patience.Stop()
+	pieces := 0
 	for p := range paddock.Partition(r.store.Partitions()) {
 		var own batcher
-		err := kv.ViewAll(ctx, r.store, schema.OwnersIn(p, id), own.add)
-		if ctx.Err() != nil {
+		err := kv.ViewAll(scanning, r.store, schema.OwnersIn(p, proof.Arena), func(k kv.Key, value []byte) {
+			if pieces++; pieces == longProofPieces && proof.AwaitLongTurn != nil {
+				if patience.Stop(); proof.AwaitLongTurn() != nil {
+					stop()
+				}
+			}
+			patience.Reset(blockPatience)
+			own.add(k, value)
+		})
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case scanning.Err() != nil:
 			return nil, fmt.Errorf("partition %d: %w", p, arena.ErrSilentPartition)
-		} else if err != nil {
+		case err != nil:
 			return nil, err
 		}
 		batches = append(batches, own.spans...)

@@ -13,14 +13,18 @@
 - [A half-done truncation kept its space](bug-a-half-done-truncation-kept-its-space.md)
 - [After a hiccup, `status` had sound servers catching up](bug-a-hiccup-left-servers-catching-up.md)
 - [A killed repair left a file with another's bytes unlisted](bug-a-killed-repair-left-a-file-unlisted.md)
+- [A late server gave every writer ENOSPC beside a reservation](bug-a-late-server-gave-enospc-beside-a-reservation.md)
 - [A leader that was cut from the block servers stopped all writers](bug-a-leader-cut-from-the-block-servers-stopped-all-writers.md)
 - [A mount refused a block server at a retired founder's address](bug-a-mount-refused-a-block-server-at-a-founders-address.md)
 - [A scrubber's pass beside a down server forgot a loss](bug-a-pass-beside-a-down-server-forgot-a-loss.md)
 - [A repair that followed a salvage at once left forgotten arenas](bug-a-prompt-repair-left-forgotten-arenas.md)
 - [A proof of tiny files crawled](bug-a-proof-of-tiny-files-crawled.md)
 - [A piece that could be read was called lost](bug-a-readable-piece-was-called-lost.md)
+- [A refill waited for a drain, and all healing for one proof](bug-a-refill-waited-for-a-drain.md)
 - [A removed block server took its name back](bug-a-removed-block-server-took-its-name-back.md)
 - [A restart beside a full server gave `ENOSPC`](bug-a-restart-beside-a-full-server-gave-enospc.md)
+- [A surplus copy was never drained](bug-a-surplus-copy-was-never-drained.md)
+- [Copies that were rotten in different places failed a read](bug-copies-that-were-rotten-apart-failed-a-read.md)
 - [For a minute after a restart, `status` counted sound arenas as short of a copy](bug-status-counted-healed-arenas-as-at-risk.md)
 - [The only copy was never rebuilt from a server that kept restarting](bug-a-restarting-server-was-no-source.md)
 - [A rotten record in the log's manifest went unnoticed](bug-a-rotten-manifest-went-unnoticed.md)
@@ -95,6 +99,7 @@
 
 ## Attempts that failed
 
+- [Writers took the room of a refill](bug-writers-took-the-room-of-a-refill.md)
 - [Calls that still say more than they do](open-calls-that-say-more-than-they-do.md)
 - [fallocate takes more than the disks hold](open-fallocate-takes-more-than-the-disks-hold.md)
 
