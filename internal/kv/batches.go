@@ -15,17 +15,6 @@ type Step[Item any] func(Item) (bytes int)
 // Unfinished is what a Step returns if it has done only some of its item. That ends the transaction, and the next begins with the same item.
 const Unfinished = -1
 
-// A Weigher is a Tx that knows about how many bytes it has read and written so far, with the history that snapshots need.
-type Weigher interface{ Weight() int }
-
-// Weight returns zero for a Tx that is no Weigher.
-func Weight(tx Tx) int {
-	if weigher, ok := tx.(Weigher); ok {
-		return weigher.Weight()
-	}
-	return 0
-}
-
 // Weighed is the argument of UpdateEach for a function that leaves the counting to its transaction.
 func Weighed[Item any](do func(Tx, Item) (isFinished bool)) func(Tx) Step[Item] {
 	return func(tx Tx) Step[Item] {

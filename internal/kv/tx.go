@@ -53,3 +53,14 @@ func Peek(tx Tx, k Key) []byte {
 	}
 	return tx.Get(k)
 }
+
+// A Weigher is a Tx that knows about how many bytes it has read and written so far, with the history that snapshots need. No row is weightless.
+type Weigher interface{ Weight() int }
+
+// Weight returns zero for a Tx that is no Weigher.
+func Weight(tx Tx) int {
+	if weigher, ok := tx.(Weigher); ok {
+		return weigher.Weight()
+	}
+	return 0
+}

@@ -197,7 +197,7 @@ func (c *cluster) keepPreparing(k kv.Key) (stop func()) {
 	})
 }
 
-func TestASnapshotOfSomeKeysHoldsUpNoChangeToOthers(t *testing.T) {
+func TestASnapshotHoldsUpNoChange(t *testing.T) {
 	t.Parallel()
 	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
 		c.boot()
@@ -219,7 +219,7 @@ func TestASnapshotOfSomeKeysHoldsUpNoChangeToOthers(t *testing.T) {
 			}
 			return c.leader(1).count("conflicts") - before
 		}
-		if narrow, whole := conflictsBeside(kv.Only(key(1, "wanted"))), conflictsBeside(table(1)); narrow > 0 || whole == 0 {
+		if narrow, whole := conflictsBeside(kv.Only(key(1, "wanted"))), conflictsBeside(table(1)); narrow > 0 || whole > 0 {
 			t.Errorf("%v changes ran again beside snapshots of one key, and %v beside those of all", narrow, whole)
 		}
 	})

@@ -45,8 +45,6 @@ type leader struct {
 	claims map[ticket]*holder
 	// prepared holds the parts of other homes' transactions.
 	prepared map[txID]*holder
-	// exposures are the snapshots that are being taken.
-	exposures []*exposure
 	// attempts are this partition's own transactions that others may have prepared, until their outcome can be read.
 	attempts    map[txID]*attempt
 	lastAttempt uint64
@@ -61,7 +59,7 @@ type leader struct {
 func newLeader(s *Store, term *host.Term) *leader {
 	share := (s.Partitions() + len(s.config.Founders) - 1) / len(s.config.Founders)
 	l := &leader{
-		store: s, term: term, ctx: term.Context(),
+		store: s, term: term, ctx: term.Context(), locks: newLockTable(),
 		claims: map[ticket]*holder{}, prepared: map[txID]*holder{}, attempts: map[txID]*attempt{},
 	}
 	l.steps.lock, l.mirrors.byStem = &l.mu, map[kv.Key]*mirror{}
@@ -109,12 +107,8 @@ func (l *leader) obstacleTo(p *part, through host.Seq, place ticket, preparing b
 		}
 		return obstacle{holder: h}, true
 	}
-	for _, r := range p.Reads {
-		if seq := l.window.overwriter(r, through); seq != 0 {
-			return obstacle{entry: seq}, true
-		}
-	}
-	return obstacle{}, false
+	seq := l.window.overwriterOfAny(p.Reads, through)
+	return obstacle{entry: seq}, seq != 0
 }
 
 func (l *leader) outwait(ctx context.Context, o obstacle) error {

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/RaduBerinde/axisds/regiontree"
+	"github.com/RaduBerinde/btreemap"
+
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/store/host"
 )
@@ -47,8 +50,8 @@ type holder struct {
 	released chan struct{}
 	// timer makes claims lapse, or sends a prepared part to ask its outcome.
 	timer *time.Timer
-	// points are the keys that it has locked, and stems are where it has ranges.
-	points, stems []kv.Key
+	// spans are the keys and ranges that it has in the lock table.
+	spans []read
 
 	// For claims.
 	ticket ticket
@@ -68,118 +71,103 @@ type lock struct {
 	mode   mode
 }
 
-type rangeLock struct {
-	lock
-	span read
-}
-
-// A lockTable is usually empty, and then costs a transaction nothing. Otherwise each key costs it only the locks on that key's stem.
+// A lockTable is usually empty, and then costs a transaction nothing. Otherwise a key costs one look in a map, and a search only if its stem has locks.
 type lockTable struct {
-	stems map[kv.Key]*stemLocks
-	// wide has the ranges that go beyond one stem.
-	wide []rangeLock
+	points *btreemap.BTreeMap[kv.Key, []lock]
+	// ranges has the locks on each stretch of keys. Neighbours may share a slice, so none is changed in place.
+	ranges regiontree.T[kv.Key, []lock]
+	// stems counts the spans that keep to each stem, and wide counts the others.
+	stems map[kv.Key]int
+	wide  int
 }
 
-type stemLocks struct {
-	points map[kv.Key][]lock
-	ranges []rangeLock
+func newLockTable() lockTable {
+	return lockTable{
+		points: btreemap.New[kv.Key, []lock](8, cmp.Compare),
+		ranges: regiontree.Make(cmp.Compare[kv.Key], slices.Equal[[]lock]),
+		stems:  map[kv.Key]int{},
+	}
 }
 
-func (t *lockTable) isEmpty() bool { return len(t.stems) == 0 && len(t.wide) == 0 }
+func (t *lockTable) isEmpty() bool { return len(t.stems) == 0 && t.wide == 0 }
 
 func (t *lockTable) add(h *holder, span read, m mode) {
-	span.At = 0
-	l := rangeLock{lock{h, m}, span}
-	stem, narrow := span.stem()
-	if !narrow {
-		if !slices.Contains(t.wide, l) {
-			t.wide = append(t.wide, l)
+	l, isNew := lock{h, m}, false
+	t.update(span, func(locks []lock) []lock {
+		if slices.Contains(locks, l) {
+			return locks
 		}
-		return
-	}
-	s := t.stems[stem]
-	if s == nil {
-		if s = (&stemLocks{points: map[kv.Key][]lock{}}); t.stems == nil {
-			t.stems = map[kv.Key]*stemLocks{}
-		}
-		t.stems[stem] = s
-	}
-	switch k := span.From; {
-	case span.To == "" && !slices.Contains(s.points[k], l.lock):
-		s.points[k], h.points = append(s.points[k], l.lock), append(h.points, k)
-	case span.To != "" && !slices.Contains(s.ranges, l):
-		s.ranges, h.stems = append(s.ranges, l), append(h.stems, stem)
+		isNew = true
+		return append(slices.Clip(locks), l)
+	})
+	if isNew {
+		h.spans = append(h.spans, span)
+		t.count(span, 1)
 	}
 }
 
 func (t *lockTable) release(h *holder) {
-	isOwn := func(l rangeLock) bool { return l.holder == h }
-	for _, k := range h.points {
-		t.thin(stemOf(k), func(s *stemLocks) {
-			if s.points[k] = slices.DeleteFunc(s.points[k], func(l lock) bool { return l.holder == h }); len(s.points[k]) == 0 {
-				delete(s.points, k)
+	isOwn := func(l lock) bool { return l.holder == h }
+	for _, span := range h.spans {
+		t.update(span, func(locks []lock) []lock {
+			if len(locks) == 1 && isOwn(locks[0]) {
+				return nil
 			}
+			return slices.DeleteFunc(slices.Clone(locks), isOwn)
 		})
+		t.count(span, -1)
 	}
-	for _, stem := range h.stems {
-		t.thin(stem, func(s *stemLocks) { s.ranges = slices.DeleteFunc(s.ranges, isOwn) })
-	}
-	t.wide = slices.DeleteFunc(t.wide, isOwn)
 	if h.timer != nil {
 		h.timer.Stop()
 	}
 	close(h.released)
 }
 
-// thin removes some of a stem's locks, if it has any left.
-func (t *lockTable) thin(stem kv.Key, remove func(*stemLocks)) {
-	if s := t.stems[stem]; s != nil {
-		if remove(s); len(s.points) == 0 && len(s.ranges) == 0 {
-			delete(t.stems, stem)
-		}
+func (t *lockTable) update(span read, change func([]lock) []lock) {
+	if span.To != "" {
+		t.ranges.Update(span.From, span.end(), change)
+		return
+	}
+	_, locks, _ := t.points.Get(span.From)
+	if locks = change(locks); len(locks) > 0 {
+		t.points.ReplaceOrInsert(span.From, locks)
+	} else {
+		t.points.Delete(span.From)
 	}
 }
 
-// over yields the locks that overlap the span.
+func (t *lockTable) count(span read, delta int) {
+	stem, narrow := span.stem()
+	if !narrow {
+		t.wide += delta
+	} else if t.stems[stem] += delta; t.stems[stem] == 0 {
+		delete(t.stems, stem)
+	}
+}
+
+// over yields the locks that overlap the span, some perhaps more than once.
 func (t *lockTable) over(span read) iter.Seq[lock] {
 	return func(yield func(lock) bool) {
-		if !eachRange(t.wide, span, yield) {
+		if stem, narrow := span.stem(); narrow && t.wide == 0 && t.stems[stem] == 0 {
 			return
 		}
-		if stem, narrow := span.stem(); narrow {
-			t.stems[stem].each(span, yield)
-			return
-		}
-		for _, s := range t.stems {
-			if !s.each(span, yield) {
-				return
+		more := true
+		each := func(locks []lock) bool {
+			for i := 0; more && i < len(locks); i++ {
+				more = yield(locks[i])
 			}
+			return more
+		}
+		if span.To == "" {
+			_, locks, _ := t.points.Get(span.From)
+			each(locks)
+		} else {
+			t.points.AscendFunc(btreemap.GE(span.From), btreemap.LT(span.end()), func(_ kv.Key, locks []lock) bool { return each(locks) })
+		}
+		if more && t.ranges.InternalLen() > 0 {
+			t.ranges.Enumerate(span.From, span.end(), func(_, _ kv.Key, locks []lock) bool { return each(locks) })
 		}
 	}
-}
-
-func eachRange(ranges []rangeLock, span read, yield func(lock) bool) (more bool) {
-	return !slices.ContainsFunc(ranges, func(l rangeLock) bool {
-		return (l.span.covers(span.From) || span.covers(l.span.From)) && !yield(l.lock)
-	})
-}
-
-func (s *stemLocks) each(span read, yield func(lock) bool) (more bool) {
-	stops := func(l lock) bool { return !yield(l) }
-	switch {
-	case s == nil:
-		return true
-	case !eachRange(s.ranges, span, yield):
-		return false
-	case span.To == "":
-		return !slices.ContainsFunc(s.points[span.From], stops)
-	}
-	for k, locks := range s.points {
-		if span.covers(k) && slices.ContainsFunc(locks, stops) {
-			return false
-		}
-	}
-	return true
 }
 
 // blocks reports whether l stands in the way of a use of its key.

@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -10,8 +12,14 @@ import (
 	"github.com/paddockfs/paddock/internal/store/host/raftlog"
 )
 
-// inquiryDelay is how long a prepared part waits to be told its outcome before it asks.
-const inquiryDelay = 250 * time.Millisecond
+const (
+	// inquiryDelay is how long a prepared part waits to be told its outcome before it asks.
+	inquiryDelay = 250 * time.Millisecond
+	// maxPartBytes bounds a part that is prepared, which is logged with its compares. Its entry must fit in a message, or no follower could ever get it.
+	maxPartBytes = wire.MaxMessageBytes - 2<<20
+)
+
+var errPartTooLarge = fmt.Errorf("a transaction may read and change %d bytes at most in another partition: %w", maxPartBytes, syscall.E2BIG)
 
 // serveClear does whatever waiting a part would otherwise have to do while others were prepared.
 func (l *leader) serveClear(ctx context.Context, request *partRequest) (*verdict, error) {
@@ -48,6 +56,9 @@ func (l *leader) prepare(ctx context.Context, request *partRequest) (*host.Entry
 		return nil, paddock.Interrupted(ctx)
 	}
 	record := raftlog.Writes(nil).Append(string(request.ID.key(l.term.Partition, preparedTable)), encode(&request.Part))
+	if len(record) > maxPartBytes {
+		return nil, errPartTooLarge
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if _, blocked := l.obstacleTo(&request.Part, l.window.latest, request.Ticket, true); blocked {
@@ -71,9 +82,6 @@ func (l *leader) hold(id txID, p *part) {
 	}
 	l.prepared[id] = h
 	l.preparations.note(&h.part, 1, 0)
-	for _, e := range l.exposures {
-		e.notePrepared(p)
-	}
 	l.term.Undecided.Store(int64(len(l.prepared)))
 }
 

@@ -79,7 +79,7 @@ func TestTheLockTableFindsExactlyTheLocksThatOverlap(t *testing.T) {
 		}
 		return r
 	}
-	var table lockTable
+	table := newLockTable()
 	held := map[*holder][]read{}
 	for range 2000 {
 		for h := range held {

@@ -12,7 +12,7 @@ import (
 	"github.com/paddockfs/paddock/internal/store/disk"
 )
 
-// A Snapshot is one partition as it stood at one moment. It is for scans too long
+// A Snapshot is one partition as one entry of its log left it. It is for scans too long
 // for a transaction. It holds back the freeing of disk space, and the end of
 // the store's Run, until it is closed. Goroutines may share it.
 type Snapshot struct {
@@ -24,30 +24,38 @@ type Snapshot struct {
 	lent []*pebble.Iterator // to SnapshotTxs
 }
 
-// Snapshot returns p as it stood at one moment during the call. Only p's leader can.
+// Snapshot returns a state of p that has every transaction that was committed before the call. Only p's leader can. It holds up no change.
 //
-// That must be a moment at which no other partition's transaction has a change prepared in p.
-// If three tries find none, it holds up all changes to p until there is one. So frequent work uses SnapshotOf.
+// Of a transaction that is committed during the call, it has all the changes to p or none. It may lack one from another home and yet have
+// a later one, unless that has read or put a key that the first changes in p. So what must be known to have happened must precede the call.
 func (s *Store) Snapshot(ctx context.Context, p paddock.Partition) (*Snapshot, error) {
-	return s.SnapshotOf(ctx, p, kv.Range{From: ownKey(p, 0), To: ownKey(p+1, 0)})
+	return s.SnapshotOf(ctx, p, wholeOf(p))
 }
 
-// SnapshotOf is Snapshot for some ranges of p. It waits for no change to any other key, holds up none, and reads none.
-func (s *Store) SnapshotOf(ctx context.Context, p paddock.Partition, spans ...kv.Range) (snapshot *Snapshot, err error) {
+func wholeOf(p paddock.Partition) kv.Range { return kv.Range{From: ownKey(p, 0), To: ownKey(p+1, 0)} }
+
+// SnapshotOf is Snapshot for some ranges of p. It reads no other key, and so does not wait for the outcome of a change that is prepared to one.
+func (s *Store) SnapshotOf(ctx context.Context, p paddock.Partition, spans ...kv.Range) (*Snapshot, error) {
+	return s.snapshot(ctx, p, spans, spans)
+}
+
+// SnapshotAfter is Snapshot for a reader that is content with any state that has the earlier commits to one range. It waits for the outcome of no other.
+func (s *Store) SnapshotAfter(ctx context.Context, fresh kv.Range) (*Snapshot, error) {
+	p := fresh.From.Partition()
+	return s.snapshot(ctx, p, []kv.Range{wholeOf(p)}, []kv.Range{fresh})
+}
+
+func (s *Store) snapshot(ctx context.Context, p paddock.Partition, spans, fresh []kv.Range) (*Snapshot, error) {
 	l := s.leader(p)
 	if l == nil {
 		return nil, paddock.ErrNotLeader
 	}
-	var place ticket
-	for attempt := 0; snapshot == nil && err == nil; attempt++ {
-		if attempt == patientAttempts {
-			place = s.newTicket()
+	for _, span := range fresh {
+		if err := l.awaitReadable(ctx, read{From: span.From, To: span.To}, ticket{}); err != nil {
+			return nil, err
 		}
-		snapshot, err = l.trySnapshot(ctx, spans, place)
 	}
-	if place != (ticket{}) {
-		l.releaseClaims(place)
-	}
+	snapshot, err := l.snapshotOfState(ctx, spans)
 	if err != nil {
 		return nil, err
 	}
@@ -77,55 +85,6 @@ func (s *Store) Agreed(ctx context.Context, p paddock.Partition) error {
 		return paddock.ErrNotLeader
 	}
 	return l.term.Agreed(ctx)
-}
-
-// An exposure is one attempt to take a snapshot. The leader's mutex guards it.
-type exposure struct {
-	spans []kv.Range
-	// isSpoilt says that a change to the spans has been prepared meanwhile.
-	isSpoilt bool
-}
-
-func (e *exposure) notePrepared(p *part) {
-	for i := 0; i < len(p.Changes) && !e.isSpoilt; i++ {
-		e.isSpoilt = slices.ContainsFunc(e.spans, func(span kv.Range) bool { return span.Contains(p.Changes[i].Key) })
-	}
-}
-
-// trySnapshot returns nothing if a change to the spans was prepared, since it may have been committed.
-func (l *leader) trySnapshot(ctx context.Context, spans []kv.Range, place ticket) (*Snapshot, error) {
-	for _, span := range spans {
-		if err := l.lockToRead(ctx, read{From: span.From, To: span.To}, place); err != nil {
-			return nil, err
-		}
-		l.mu.Unlock()
-	}
-	e := l.beginExposure(ctx, spans, place)
-	if e == nil {
-		return nil, nil
-	}
-	snapshot, err := l.snapshotOfState(ctx, spans)
-	l.steps.do(ctx, func() {
-		l.exposures = slices.DeleteFunc(l.exposures, func(other *exposure) bool { return other == e })
-	})
-	if err == nil && e.isSpoilt {
-		return nil, snapshot.Close()
-	}
-	return snapshot, err
-}
-
-// beginExposure returns nil if a change to the spans is prepared already.
-func (l *leader) beginExposure(ctx context.Context, spans []kv.Range, place ticket) (e *exposure) {
-	isBlocked := func(span kv.Range) bool {
-		return l.locks.blocker(read{From: span.From, To: span.To}, shared, place, false) != nil
-	}
-	l.steps.do(ctx, func() {
-		if !slices.ContainsFunc(spans, isBlocked) {
-			e = &exposure{spans: spans}
-			l.exposures = append(l.exposures, e)
-		}
-	})
-	return e
 }
 
 func (l *leader) snapshotOfState(ctx context.Context, spans []kv.Range) (*Snapshot, error) {

@@ -298,7 +298,7 @@ func TestAClaimOnWhatIsOnlyReadHoldsUpNoOtherReader(t *testing.T) {
 	simulate(t, 3, 2, func(t *testing.T, c *cluster) {
 		c.boot()
 		holder := c.leader(1).store()
-		_, _, err := holder.leader(1).get(within(t, time.Second), key(1, "directory"), holder.newTicket())
+		_, _, err := holder.leader(1).get(within(t, time.Second), key(1, "directory"), holder.ticketSince(time.Now()))
 		c.must(err)
 		attempts := 0
 		c.must(c.leader(0).store().Update(within(t, 10*time.Second), 0, func(tx kv.Tx) error {
@@ -320,7 +320,7 @@ func TestChangesThatHaveMetALockGoOnTogether(t *testing.T) {
 		c.boot()
 		s := c.leader(1).store()
 		s.leader(1).mu.Lock()
-		s.leader(1).claim(s.newTicket(), read{From: key(1, "entries")}, claimedToChange)
+		s.leader(1).claim(s.ticketSince(time.Now()), read{From: key(1, "entries")}, claimedToChange)
 		s.leader(1).mu.Unlock()
 		attempts := 0
 		c.must(s.Update(within(t, 10*time.Second), 1, func(tx kv.Tx) error {

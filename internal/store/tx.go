@@ -18,6 +18,8 @@ import (
 const (
 	// maxChangeBytes bounds what one transaction may change, so that it fits in a message.
 	maxChangeBytes = 8 << 20
+	// rowBytes is what a row counts for beside its key and value.
+	rowBytes = 16
 	// Beyond searchedChanges, a transaction finds its own changes by an index.
 	searchedChanges = 32
 	// spareBytes is enough for the values of most transactions.
@@ -35,8 +37,8 @@ type tx struct {
 	visited []paddock.Partition
 
 	// parts begins with home's.
-	parts       []part
-	changeBytes int
+	parts                  []part
+	readBytes, changeBytes int
 	// puts is the latest put of each key, once there are too many to search.
 	puts *sortedRows
 	// fetched has the values that Prefetch has read and compared.
@@ -62,7 +64,7 @@ func newTx(ctx context.Context, s *Store, home paddock.Partition) *tx {
 // reset leaves the last attempt's other parts alone, since a leader on this server may have kept them as prepared.
 func (t *tx) reset() {
 	t.room.parts[0] = part{Partition: t.room.parts[0].Partition, Reads: t.room.reads[:0]}
-	t.parts, t.changeBytes, t.puts, t.fetched, t.broken, t.failure = t.room.parts[:], 0, nil, nil, nil, nil
+	t.parts, t.readBytes, t.changeBytes, t.puts, t.fetched, t.broken, t.failure = t.room.parts[:], 0, 0, nil, nil, nil, nil
 }
 
 func (t *tx) close() {
@@ -92,7 +94,10 @@ func (t *tx) partOf(k kv.Key) *part {
 	return &t.parts[len(t.parts)-1]
 }
 
-func (t *tx) Get(k kv.Key) []byte {
+func (t *tx) Get(k kv.Key) []byte { return t.get(k, t.ticket) }
+
+// get claims the key for the ticket, unless that is zero.
+func (t *tx) get(k kv.Key, place ticket) []byte {
 	p := t.partOf(k)
 	if p == nil {
 		return nil
@@ -104,11 +109,12 @@ func (t *tx) Get(k kv.Key) []byte {
 		return value
 	}
 	if t.home != nil && p == &t.parts[0] {
-		value, at, err := t.home.get(t.ctx, k, t.ticket)
+		value, at, err := t.home.get(t.ctx, k, place)
 		t.record(p, t.home.term.Number, read{From: k, At: at}, err)
+		t.readBytes += len(value)
 		return value
 	}
-	if reply := t.read(p, &readRequest{From: k}); reply != nil && len(reply.Pairs) > 0 {
+	if reply := t.read(p, &readRequest{From: k, Ticket: place}); reply != nil && len(reply.Pairs) > 0 {
 		return reply.Pairs[0].Value
 	}
 	return nil
@@ -134,20 +140,21 @@ func (t *tx) Prefetch(keys []kv.Key) {
 		if p == nil {
 			return
 		}
-		t.record(p, replies[i].Term, replies[i].Read, nil)
+		t.recordReply(p, replies[i])
 		if t.fetched[k] = nil; len(replies[i].Pairs) > 0 {
 			t.fetched[k] = replies[i].Pairs[0].Value
 		}
 	}
 }
 
+// Peek claims nothing, since no change to the key can spoil the transaction.
 func (t *tx) Peek(k kv.Key) []byte {
 	p := t.partOf(k)
 	if p == nil {
 		return nil
 	}
 	compared := len(p.Reads)
-	value := t.Get(k)
+	value := t.get(k, ticket{})
 	p.Reads = p.Reads[:compared]
 	return value
 }
@@ -201,7 +208,7 @@ func (t *tx) index(c change) {
 
 // read returns nil if it has doomed the transaction.
 func (t *tx) read(p *part, request *readRequest) (reply *readReply) {
-	request.Partition, request.Ticket = p.Partition, t.ticket
+	request.Partition = p.Partition
 	var err error
 	if t.home != nil && p == &t.parts[0] {
 		reply, err = t.home.serveRead(t.ctx, request)
@@ -209,7 +216,7 @@ func (t *tx) read(p *part, request *readRequest) (reply *readReply) {
 		reply, err = ask(t.ctx, t.store, p.Partition, readCall, (*leader).serveRead, request)
 	}
 	if t.broken = err; err == nil {
-		t.record(p, reply.Term, reply.Read, nil)
+		t.recordReply(p, reply)
 	}
 	if t.broken != nil {
 		return nil
@@ -222,7 +229,17 @@ func (t *tx) record(p *part, term uint64, r read, err error) {
 		t.broken = errConflict
 	}
 	p.Term, p.Reads = term, append(p.Reads, r)
+	t.readBytes += len(r.From) + len(r.To) + rowBytes
 }
+
+func (t *tx) recordReply(p *part, reply *readReply) {
+	t.record(p, reply.Term, reply.Read, nil)
+	for _, row := range reply.Pairs {
+		t.readBytes += len(row.Key) + len(row.Value)
+	}
+}
+
+func (t *tx) Weight() int { return t.readBytes + t.changeBytes }
 
 func (t *tx) Scan(r kv.Range, limit int) []kv.Pair { return t.scan(r, limit, false) }
 
@@ -239,7 +256,7 @@ func (t *tx) scan(r kv.Range, limit int, keysOnly bool) (pairs []kv.Pair) {
 			t.broken = paddock.Interrupted(t.ctx)
 			return nil
 		}
-		reply := t.read(p, &readRequest{From: r.From, To: r.To, Limit: min(limit-len(pairs), math.MaxInt-hidden) + hidden, KeysOnly: keysOnly})
+		reply := t.read(p, &readRequest{From: r.From, To: r.To, Limit: min(limit-len(pairs), math.MaxInt-hidden) + hidden, Ticket: t.ticket, KeysOnly: keysOnly})
 		if reply == nil {
 			return nil
 		}
@@ -288,7 +305,7 @@ func (t *tx) change(c change) {
 	}
 	p.Changes = append(p.Changes, c)
 	t.index(c)
-	if t.changeBytes += len(c.Key) + len(c.Value) + 16; t.changeBytes > maxChangeBytes {
+	if t.changeBytes += len(c.Key) + len(c.Value) + rowBytes; t.changeBytes > maxChangeBytes {
 		t.Fail(fmt.Errorf("a transaction may change %d bytes at most: %w", maxChangeBytes, syscall.E2BIG))
 	}
 }

@@ -66,8 +66,6 @@ func (s *Store) check(p paddock.Partition) error {
 	return nil
 }
 
-func (s *Store) newTicket() ticket { return s.ticketSince(time.Now()) }
-
 func (s *Store) ticketSince(since time.Time) ticket { return ticket{since.UnixNano(), s.nonce.Add(1)} }
 
 func (t *tx) attempt(fn func(kv.Tx) error, mayChange bool) error {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"iter"
 	"math/bits"
 	"slices"
@@ -154,6 +155,48 @@ func (w *window) overwriter(r read, through host.Seq) host.Seq {
 	return 0
 }
 
+// overwriterOfAny is overwriter for all of a transaction's reads, and returns the first that it finds.
+// Many scans may lie on one busy chain, so beyond the first few their chain's writes are sorted, and each is searched for.
+func (w *window) overwriterOfAny(reads []read, through host.Seq) host.Seq {
+	var crowds map[int][]read
+	for i, r := range reads {
+		if i >= searchedChanges && r.To != "" && r.At >= w.floor.load() && !w.isStill(r) {
+			if _, chain, ok := w.chainOf(r); ok {
+				if crowds == nil {
+					crowds = map[int][]read{}
+				}
+				crowds[chain] = append(crowds[chain], r)
+				continue
+			}
+		}
+		if seq := w.overwriter(r, through); seq != 0 {
+			return seq
+		}
+	}
+	for _, scans := range crowds {
+		if seq := w.overwriterOfScans(scans, through); seq != 0 {
+			return seq
+		}
+	}
+	return 0
+}
+
+// overwriterOfScans is for scans of one chain, none of which is older than the floor.
+func (w *window) overwriterOfScans(scans []read, through host.Seq) host.Seq {
+	oldest := slices.MinFunc(scans, func(a, b read) int { return cmp.Compare(a.At, b.At) })
+	writes := slices.SortedStableFunc(w.chainSince(oldest, through), func(a, b *write) int { return cmp.Compare(a.key(), b.key()) })
+	writes = slices.CompactFunc(writes, func(a, b *write) bool { return a.key() == b.key() }) // which keeps each key's latest
+	for _, r := range scans {
+		i, _ := slices.BinarySearchFunc(writes, r.From, func(a *write, k kv.Key) int { return cmp.Compare(a.key(), k) })
+		for ; i < len(writes) && r.covers(writes[i].key()); i++ {
+			if writes[i].seq() > r.At {
+				return writes[i].seq()
+			}
+		}
+	}
+	return 0
+}
+
 // between returns, in their order, the writes to what r reads that come after r.At and no later than through.
 func (w *window) between(r read, through host.Seq) (writes []kv.Pair) {
 	for written := range w.since(r, through) {
@@ -166,6 +209,17 @@ func (w *window) between(r read, through host.Seq) (writes []kv.Pair) {
 // since yields, latest first, the writes to what r reads that come after r.At and no later than through.
 func (w *window) since(r read, through host.Seq) iter.Seq[*write] {
 	return func(yield func(*write) bool) {
+		for written := range w.chainSince(r, through) {
+			if r.covers(written.key()) && !yield(written) {
+				return
+			}
+		}
+	}
+}
+
+// chainSince is since for all the writes of r's chain.
+func (w *window) chainSince(r read, through host.Seq) iter.Seq[*write] {
+	return func(yield func(*write) bool) {
 		kind, chain, isChained := w.chainOf(r)
 		for _, g := range []*generation{&w.young, &w.old} {
 			n := len(g.writes)
@@ -174,7 +228,7 @@ func (w *window) since(r read, through host.Seq) iter.Seq[*write] {
 			}
 			for n > 0 && g.writes[n-1].seq() > r.At {
 				written := &g.writes[n-1]
-				if written.seq() <= through && r.covers(written.key()) && !yield(written) {
+				if written.seq() <= through && !yield(written) {
 					return
 				}
 				if n--; isChained {
@@ -198,3 +252,11 @@ func (r read) keepsTo(bytes int) bool {
 func stemOf(k kv.Key) kv.Key { return k[:min(len(k), stemBytes)] }
 
 func (r read) covers(k kv.Key) bool { return k == r.From || r.From < k && k < r.To }
+
+// end returns the first key after those that r covers.
+func (r read) end() kv.Key {
+	if r.To > r.From {
+		return r.To
+	}
+	return r.From + "\x00"
+}

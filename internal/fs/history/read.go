@@ -90,8 +90,9 @@ func (t *past) Scan(r kv.Range, limit int) (pairs []kv.Pair) {
 	if r.From >= r.To || !t.shows(r.From) {
 		return nil
 	}
-	for len(pairs) < limit && r.From < r.To {
-		page, end := t.page(r, min(limit-len(pairs), rowsPerPage))
+	// Pages grow, since any number of newer keys may lie before the few that are still wanted.
+	for size := min(limit, rowsPerPage); len(pairs) < limit && r.From < r.To; size = min(2*size, rowsPerPage) {
+		page, end := t.page(r, size)
 		pairs, r.From = append(pairs, page...), end
 	}
 	return pairs[:min(len(pairs), limit)]

@@ -135,3 +135,5 @@ func (t *keeper) Peek(k kv.Key) []byte { return kv.Peek(t.Tx, k) }
 func (t *keeper) Prefetch(keys []kv.Key) { kv.Prefetch(t.Tx, keys) }
 
 func (t *keeper) ScanKeys(r kv.Range, limit int) []kv.Key { return kv.ScanKeys(t.Tx, r, limit) }
+
+func (t *keeper) Weight() int { return kv.Weight(t.Tx) }

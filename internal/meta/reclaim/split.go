@@ -73,7 +73,7 @@ func (r *reclaimer) split(ctx context.Context, p paddock.Partition, rows []kv.Ke
 
 // readThinned leaves out the rows that are gone.
 func (r *reclaimer) readThinned(ctx context.Context, p paddock.Partition, rows []kv.Key) (map[kv.Key]*namespace.Thinned, error) {
-	snapshot, err := r.store.Snapshot(ctx, p)
+	snapshot, err := r.store.SnapshotAfter(ctx, schema.Thinned.In(p))
 	if err != nil {
 		return nil, err
 	}

@@ -74,15 +74,7 @@ func (k *keeper) changes(ctx context.Context, r *api.ChangesRequest) (*api.Chang
 
 // readPage reads a state of the partition that no writer can spoil.
 func (k *keeper) readPage(ctx context.Context, r *api.ChangesRequest) (marks []kv.Key, differences []difference, _ error) {
-	// A view waits for the outcome of a snapshot that has only been prepared here.
-	err := k.Store.View(ctx, r.Partition, func(tx kv.Tx) error {
-		history.ExpectListed(tx, r.Partition, r.Newer)
-		return nil
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	state, err := k.Store.Snapshot(ctx, r.Partition)
+	state, err := k.stateOf(ctx, r.Partition)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,14 +1,19 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/history"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/wire"
+	"github.com/paddockfs/paddock/internal/store"
 )
 
 // serve answers a call by running a rule on the past.
@@ -17,7 +22,7 @@ func serve[Reply any](k *keeper, m wire.Method[api.PastRequest, Reply], rule fun
 		if err := k.leads(r.Inode.Partition()); err != nil {
 			return nil, err
 		}
-		err = k.Store.View(ctx, r.Inode.Partition(), func(tx kv.Tx) (err error) {
+		err = k.readPast(ctx, r.Inode.Partition(), func(tx kv.Tx) (err error) {
 			reply, err = rule(&namespace.Call{Tx: history.At(tx, r.Snapshot), Caller: k.CallerOf(ctx, r.Caller)}, r)
 			return err
 		})
@@ -26,6 +31,38 @@ func serve[Reply any](k *keeper, m wire.Method[api.PastRequest, Reply], rule fun
 		}
 		return reply, err
 	})
+}
+
+var errSpoilt = errors.New("a writer has spoilt the read")
+
+// readPast runs a function that reads one partition's past, and holds up no writer.
+//
+// A View is quickest, but one that keeps losing would claim the live keys. So after one loss the function reads the state.
+func (k *keeper) readPast(ctx context.Context, p paddock.Partition, read func(kv.Tx) error) error {
+	tries := 0
+	err := k.Store.View(ctx, p, func(tx kv.Tx) error {
+		if tries++; tries > 1 {
+			return errSpoilt
+		}
+		return read(tx)
+	})
+	if err != errSpoilt {
+		return err
+	}
+	state, err := k.stateOf(ctx, p)
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	tx := state.Tx(p)
+	err = read(tx)
+	return cmp.Or(tx.Err(), err)
+}
+
+// stateOf returns a state of p in which to read the past.
+// Any that lists a snapshot has all that came before it, since each such change has compared the head that the snapshot then replaced.
+func (k *keeper) stateOf(ctx context.Context, p paddock.Partition) (*store.Snapshot, error) {
+	return k.Store.SnapshotAfter(ctx, schema.Snapshots.In(p))
 }
 
 func (k *keeper) serveReads() {

@@ -1,5 +1,7 @@
 # Bugs: store
 
+- [Readers that compared nothing held up writers](bug-readers-that-compared-nothing-held-up-writers.md)
+- [A transaction's cost was quadratic, and a prepared part had no bound](bug-a-transactions-cost-was-quadratic.md)
 - [A cluster on one loopback address was never called well](bug-a-cluster-on-one-machine-was-never-well.md)
 - [A metadata disk's last second was lost](bug-a-disks-last-second-was-lost.md)
 - [A read that failed was taken for a damaged store](bug-a-failed-read-was-taken-for-damage.md)
