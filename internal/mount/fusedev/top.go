@@ -59,19 +59,13 @@ func (d *Device) attachTop(point string, top Top) error {
 }
 
 // bindFrom returns a bind mount of a name in a mount that is attached nowhere. Its thread must end afterwards.
-// Before Linux 6.15 that mount must be in the caller's namespace. So the thread takes one of its own, and covers a mount that is always there.
+// Before Linux 6.15 that mount must be in the caller's namespace.
 func bindFrom(mount int, name string) (int, error) {
-	const flags, spot = unix.OPEN_TREE_CLONE | unix.OPEN_TREE_CLOEXEC, "/proc"
+	const flags = unix.OPEN_TREE_CLONE | unix.OPEN_TREE_CLOEXEC
 	if bound, err := unix.OpenTree(mount, name, flags); err != unix.EINVAL {
 		return bound, err
 	}
-	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
-		return -1, err
-	}
-	if err := unix.Mount("", spot, "", unix.MS_PRIVATE, ""); err != nil {
-		return -1, err
-	}
-	if err := unix.MoveMount(mount, "", unix.AT_FDCWD, spot, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
+	if err := mountpoint.AttachAside(mount); err != nil {
 		return -1, err
 	}
 	return unix.OpenTree(mount, name, flags)

@@ -24,8 +24,6 @@ const (
 
 	// answerPatience is how long a mount may take to answer for itself. The guard of one that has ended does so at once.
 	answerPatience = 5 * time.Second
-	// moveMountBeneath is MOVE_MOUNT_BENEATH, which came with Linux 6.5.
-	moveMountBeneath = 0x200
 )
 
 // Check fails unless a new mount may take the place. What an earlier one has left stays there, so that calls fail and do not reach the local disk.
@@ -95,17 +93,6 @@ func Trim(mountpoint string) error {
 	return nil
 }
 
-// Attach puts a mount that fsmount(2) has made in the place of that one. Before Linux 6.5 they cannot be exchanged, so it goes on top.
-func Attach(mount int, mountpoint string) error {
-	move := func(flags int) error {
-		return unix.MoveMount(mount, "", unix.AT_FDCWD, mountpoint, unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_SYMLINKS|flags)
-	}
-	if !IsBare(mountpoint) && move(moveMountBeneath) == nil {
-		return DetachTop(mountpoint)
-	}
-	return move(0)
-}
-
 // DetachTop unmounts the topmost mount, however busy it is. Its connection lasts, for the guard's sake.
 func DetachTop(mountpoint string) error { return unmount(mountpoint, unix.MNT_DETACH) }
 
@@ -148,32 +135,46 @@ func Type(mountpoint string) string {
 	return ""
 }
 
+// An entry is a line of the kernel's table of mounts.
 type entry struct {
-	fsType string
-	device uint64
+	id, parent, where, fsType string
+	device                    uint64
+	isShared                  bool
+}
+
+func table() (entries []entry) {
+	const id, parent, number, where = 0, 1, 2, 4
+	text, _ := os.ReadFile("/proc/self/mountinfo") // without /proc there is nothing that we could clear
+	for line := range strings.Lines(string(text)) {
+		ofMount, ofFilesystem, _ := strings.Cut(line, " - ")
+		if fields := strings.Split(ofMount, " "); len(fields) > where {
+			var major, minor uint32
+			_, _ = fmt.Sscanf(fields[number], "%d:%d", &major, &minor) // the kernel wrote it
+			fsType, _, _ := strings.Cut(ofFilesystem, " ")
+			entries = append(entries, entry{fields[id], fields[parent], fields[where], fsType, unix.Mkdev(major, minor), strings.Contains(ofMount, " shared:")})
+		}
+	}
+	return entries
+}
+
+// escaped returns the mount point as the table has it.
+func escaped(mountpoint string) string {
+	return strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`).Replace(Resolve(mountpoint))
 }
 
 // stackAt returns our mounts there that nothing else covers, the lowest first.
 func stackAt(mountpoint string) (stack []entry) {
-	const number, where = 2, 4
-	table, _ := os.ReadFile("/proc/self/mountinfo") // without /proc there is nothing that we could clear
-	escaped := strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`).Replace(Resolve(mountpoint))
-	for line := range strings.Lines(string(table)) {
-		ofMount, ofFilesystem, _ := strings.Cut(line, " - ")
-		fields := strings.Split(ofMount, " ")
-		if len(fields) <= where || fields[where] != escaped {
-			continue
-		}
-		switch fsType, _, _ := strings.Cut(ofFilesystem, " "); fsType {
-		case "fuse." + Subtype, "fuseblk." + Subtype, placeholderType:
-			var major, minor uint32
-			_, _ = fmt.Sscanf(fields[number], "%d:%d", &major, &minor) // the kernel wrote it
-			stack = append(stack, entry{fsType, unix.Mkdev(major, minor)})
+	where := escaped(mountpoint)
+	for _, e := range table() {
+		switch {
+		case e.where != where:
+		case e.fsType == "fuse."+Subtype || e.fsType == "fuseblk."+Subtype || e.fsType == placeholderType:
+			stack = append(stack, e)
 		default:
 			stack = nil
 		}
 	}
-	return slices.Compact(stack) // propagation may have put a copy where nothing leads
+	return slices.CompactFunc(stack, func(a, b entry) bool { return a.device == b.device }) // propagation may have put a copy where nothing leads
 }
 
 // Resolve follows symbolic links as far as it can without touching the mount point itself.

@@ -1,5 +1,6 @@
 # Bugs: mounts
 
+- [A restart made a read-only container writable, before Linux 6.5](bug-a-restart-made-a-read-only-container-writable.md)
 - [A directory's rename crashed a mount](bug-a-directorys-rename-crashed-a-mount.md)
 - [The torture's drives could not be attached](bug-a-drive-could-not-be-attached.md)
 - [A forced unmount left attributes in the kernel](bug-a-forced-unmount-left-attributes-in-the-kernel.md)
