@@ -2,7 +2,11 @@ package meta
 
 import (
 	"context"
+	"sync/atomic"
+	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -23,9 +27,11 @@ func (f *files) setTrash(ctx context.Context, r *api.SetTrashRequest) (*api.SetT
 	ctx, cancel := context.WithTimeout(ctx, settledTimeout)
 	defer cancel()
 	// The work moves from partition to partition, so one look at each could miss it.
-	first, wasIdle := f.thoroughPolicies(ctx)
-	second, isIdle := f.thoroughPolicies(ctx)
-	settled := wasIdle && isIdle && first == second
+	first, settled := f.thoroughPolicies(ctx)
+	if settled {
+		second, isIdle := f.thoroughPolicies(ctx)
+		settled = isIdle && first == second
+	}
 	if settled && r.Keep > 0 {
 		// If this fails, the first expiry does it, and the first entries are kept for their time again.
 		route.Call(ctx, f.store.Router(), paddock.Control, reclaim.NoteOutages, &wire.Empty{})
@@ -35,14 +41,22 @@ func (f *files) setTrash(ctx context.Context, r *api.SetTrashRequest) (*api.SetT
 
 // thoroughPolicies returns how many such requests there have ever been, and whether it has seen that none is left.
 func (f *files) thoroughPolicies(ctx context.Context) (total int64, idle bool) {
+	var count atomic.Int64
+	asking, ctx := errgroup.WithContext(ctx)
 	for p := range paddock.Partition(f.store.Partitions()) {
-		work, err := route.Call(ctx, f.store.Router(), p, reclaim.AskPolicies, &reclaim.PoliciesRequest{Partition: p})
-		if err != nil || work.IsPending {
-			return 0, false
-		}
-		total += work.Count
+		asking.Go(func() error {
+			work, err := route.Call(ctx, f.store.Router(), p, reclaim.AskPolicies, &reclaim.PoliciesRequest{Partition: p})
+			if err != nil {
+				return err
+			}
+			if count.Add(work.Count); work.IsPending {
+				return syscall.EINPROGRESS
+			}
+			return nil
+		})
 	}
-	return total, true
+	idle = asking.Wait() == nil
+	return count.Load(), idle
 }
 
 func (f *files) listTrash(ctx context.Context, r *api.ListTrashRequest) (*api.ListTrashReply, error) {

@@ -3,7 +3,6 @@ package reclaim
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,7 +11,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
-	"github.com/paddockfs/paddock/internal/wait"
+	"github.com/paddockfs/paddock/internal/meta/job"
 )
 
 const (
@@ -25,41 +24,29 @@ const (
 // handDownPolicies carries changes of trash policy down from p's directories, for as long as this server leads it.
 func (r *reclaimer) handDownPolicies(term context.Context, p paddock.Partition) {
 	b := r.lookout.follow(term, r.store, p, schema.TrashPolicies)
-	absent := newAbsences(term, r.store, b)
-	defer absent.waiting.Wait()
+	j := b.begin(term, "hand a trash policy down", "directory %d")
+	defer j.End()
 	b.drain(term, policyPause, func(keys []kv.Key) {
-		var running errgroup.Group
-		running.SetLimit(policiesAtOnce)
-		for _, k := range keys {
-			running.Go(func() error {
-				err := r.handDown(term, k, absent)
-				if err != nil {
-					b.add(k)
-				}
-				return err
-			})
-		}
-		if err := running.Wait(); err != nil {
-			r.trouble(term, "hand a trash policy down", err)
-			wait.For(term, trashRest)
-		}
+		spread(term, keys, 1, policiesAtOnce, 0, func(one []kv.Key) {
+			j.Try(one[0], func() error { return r.handDown(term, one[0], j) })
+		})
 	})
 }
 
 // handDown sees to the entries that a directory has now. Whatever comes into it later takes the policy as it comes.
-func (r *reclaimer) handDown(ctx context.Context, request kv.Key, absent *absences) error {
+func (r *reclaimer) handDown(ctx context.Context, request kv.Key, j *job.Job[kv.Key]) error {
 	changes, heirs, err := r.readHeirs(ctx, request)
 	if err != nil {
 		return err
 	}
 	// One partition's failure ends only its own share.
 	var partitions errgroup.Group
-	var isParked atomic.Bool
 	for p, names := range heirs {
 		partitions.Go(func() error {
-			if p != request.Partition() && absent.park(request, p) {
-				isParked.Store(true)
-				return nil
+			if p != request.Partition() {
+				if err := j.Needs(r.store, p); err != nil {
+					return err
+				}
 			}
 			running, inTime := errgroup.WithContext(ctx)
 			running.SetLimit(max(1, policiesAtOnce/len(heirs)))
@@ -69,7 +56,7 @@ func (r *reclaimer) handDown(ctx context.Context, request kv.Key, absent *absenc
 			return running.Wait()
 		})
 	}
-	if err := partitions.Wait(); err != nil || isParked.Load() {
+	if err := partitions.Wait(); err != nil {
 		return err
 	}
 	return r.store.Update(striking(ctx, schema.TrashPolicies), request.Partition(), func(tx kv.Tx) error {
@@ -117,7 +104,7 @@ func (r *reclaimer) inherit(ctx context.Context, name schema.Link) error {
 
 func (r *reclaimer) answerPolicies(ctx context.Context, request *PoliciesRequest) (*PoliciesReply, error) {
 	p := request.Partition
-	snapshot, err := r.store.Snapshot(ctx, p)
+	snapshot, err := r.store.SnapshotAfter(ctx, schema.TrashPolicies.In(p))
 	if err != nil {
 		return nil, err
 	}

@@ -1,5 +1,6 @@
 # Bugs: trash
 
+- [`trash set` never returned on a busy farm](bug-trash-set-never-returned-on-a-busy-farm.md)
 - [A very deep tree stopped the trash's commands](bug-a-deep-tree-stopped-the-trash.md)
 - [A delete into the trash gave up the server that had the only copy](bug-a-delete-gave-up-a-lost-server.md)
 - [A deleted shot expired while one of its partitions was down](bug-a-deleted-shot-expired-in-one-partitions-outage.md)
