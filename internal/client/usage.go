@@ -3,7 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -43,10 +45,10 @@ func (c *Client) Limits(ctx context.Context, inode paddock.Inode) (*api.LimitsRe
 
 // checkQuota fails if the part's call would add to a quota that is full. The servers are asked only while the lease says that some quota is.
 //
-// Only the first part of a call is refused, and not one that the kernel has put in pages which a map shares.
-// So a refusal takes nothing out of the draft, and a call is accepted whole or not at all.
+// Only the first part of a call is refused, so a refusal takes nothing out of the draft, and a call is accepted whole or not at all.
+// A part in pages that a map is storing to is accepted all the same, since those stores would go with the pages.
 func (d *draft) checkQuota(ctx context.Context, part *Part) error {
-	if !d.life.lease.IsAnyQuotaFull() || part.Exposed {
+	if !d.life.lease.IsAnyQuotaFull() || part.Spread {
 		return nil
 	}
 	f := d.file
@@ -67,7 +69,9 @@ func (d *draft) checkQuota(ctx context.Context, part *Part) error {
 	for _, span := range spans {
 		request := &api.AdmitWriteRequest{Inode: f.inode, Offset: span.From, Length: span.Length(), Append: part.Append}
 		reply, err := ask(ctx, f.client, f.inode.Partition(), api.AdmitWrite, request)
-		if err != nil {
+		if err != nil && part.Exposed && (!errors.Is(err, syscall.EDQUOT) || part.MayHaveStores == nil || part.MayHaveStores()) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 		if d.noteAdmission(reply.MayBeFull); !reply.MayBeFull {

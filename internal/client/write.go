@@ -39,6 +39,8 @@ type Part struct {
 	// Exposed marks a part that the kernel has put in pages which a map may share. It cannot simply be refused, unless for want of room.
 	// Spread marks one that cannot even then, since a write-back of those pages may have brought some of it already.
 	Exposed, Spread bool
+	// MayHaveStores looks for a map through which the file can be stored to. It is slow. If it is nil there may be one.
+	MayHaveStores func() bool
 	// Counted marks a part before which its call may end if there is no room, since the caller is then given a short count that is true.
 	Counted bool
 	// Synced marks a part whose call returns only once it is published.

@@ -120,10 +120,11 @@ func (d *draft) refuse(ctx context.Context, part *Part, cause error) error {
 	if !continues && !part.Exposed {
 		return cause
 	}
-	if errors.Is(cause, syscall.ENOSPC) && (continues && d.cutBefore(open, true) || !continues && !cutShort && d.cutAfter(open)) {
+	lacksRoom := errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT)
+	if lacksRoom && (continues && d.cutBefore(open, true) || !continues && !cutShort && d.cutAfter(open)) {
 		_ = d.await(ctx, d.publishCut) // if that fails, they are lost with the rest
 	}
-	if !continues && !part.Spread && errors.Is(cause, syscall.ENOSPC) {
+	if !continues && !part.Spread && lacksRoom {
 		return cause // the draft fails only if one of the part's pages is written back
 	}
 	return d.abandon(cause)

@@ -166,7 +166,10 @@ func (f *files) link(ctx context.Context, r *api.LinkRequest) (*api.Attr, error)
 }
 
 func (f *files) remove(ctx context.Context, r *api.RemoveRequest) (*api.Affected, error) {
-	return alter(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) { return c.Remove(r) })
+	return alter(ctx, f, r.Dir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) {
+		c.IsLargeMove = f.usage.Mover(ctx, r.Dir.Partition()) // a file then counts under its next name
+		return c.Remove(r)
+	})
 }
 
 func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected, error) {
@@ -176,7 +179,7 @@ func (f *files) rename(ctx context.Context, r *api.RenameRequest) (*api.Affected
 	headroom := f.headroomToRename(ctx, r)
 	return pastWriters(ctx, f, keyOf(r.FromDir.Partition(), r.ID), func(heard namespace.Heard) (*api.Affected, error) {
 		return alter(ctx, f, r.FromDir.Partition(), &r.Change, func(c *namespace.Call) (*api.Affected, error) {
-			c.Heard, c.Headroom = heard, headroom
+			c.Heard, c.Headroom, c.IsLargeMove = heard, headroom, f.usage.Mover(ctx, r.FromDir.Partition())
 			return c.Rename(r)
 		})
 	})

@@ -50,6 +50,9 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	// Where calls cannot be told apart, one that follows a short part is all but certainly new.
 	part.Counted = !f.wasFull.Swap(len(data) == maxPartBytes) && f.direct && !call.IsCounted()
 	fs.endPagedCallBefore(f, &part)
+	if !f.direct {
+		part.MayHaveStores = func() bool { return (f.stores || f.OthersMayStore()) && fs.mayHaveStorableMap(f) }
+	}
 	if part.Append, err = appends(r, call, in.Flags); err == nil {
 		err = fs.checkOffset(r, f, call, &part)
 	}

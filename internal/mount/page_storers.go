@@ -25,6 +25,10 @@ func (fs *filesystem) mayBeStoredTo(f *openFile) bool {
 	if f.stores || !fs.mapsDirectFiles || slices.ContainsFunc(fs.files.all(), keepsPages) || f.searches.Add(1) > maxMapSearches {
 		return true
 	}
+	return fs.mayHaveStorableMap(f)
+}
+
+func (fs *filesystem) mayHaveStorableMap(f *openFile) bool {
 	found := make(chan bool, 1)
 	go func() { found <- proc.HasStorableMap(proc.File{Device: fs.number, Inode: uint64(f.Inode())}) }()
 	select {

@@ -49,6 +49,8 @@ So a server now hurries the totals and looks again before it refuses (`TestRoomT
 A tester who had not written the code found two more, both at the mount. A long write was weighed by its first part alone, so one that began among a file's bytes could go on beyond its end (`long-write-meets-a-full-quota`). The mount now reads the call's length from its arguments.
 And bytes that were accepted but not yet published were holes to the server, so they could not be overwritten (`full-quota-lets-a-header-be-filled-in`). The mount now asks only about what its draft lacks.
 
+Testers later showed that a move's two halves, and a reservation, could not be left to the roll-up: see [the moves](../bugs/writes/bug-a-move-opened-or-filled-a-quota.md) and [the reservations](../bugs/writes/bug-reservations-passed-a-quota.md).
+
 ## What it costs
 
 | For a plain file | Keys added | Reads | Commits |

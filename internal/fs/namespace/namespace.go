@@ -71,6 +71,8 @@ type Call struct {
 	Spare paddock.Inode
 	// Headroom is what the quotas leave.
 	Headroom Headroom
+	// IsLargeMove is nil if there is no quota.
+	IsLargeMove MoveJudge
 }
 
 // Format makes the root, if there is none, and reports whether it did.

@@ -124,8 +124,10 @@ func (c *Call) deleteEntry(p place, n node) {
 
 // saveNames saves a node whose names have changed, and lists it if it has none left.
 func (c *Call) saveNames(n node) {
+	was := n.Charged
 	n.Ctime = c.Now
 	n.save(c.Tx)
+	c.carryMove(n, was)
 	n.listIfNameless(c.Tx, c.Now)
 }
 

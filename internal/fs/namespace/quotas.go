@@ -4,6 +4,7 @@ import (
 	"math"
 	"syscall"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
 	"github.com/paddockfs/paddock/internal/fs/schema"
@@ -22,6 +23,8 @@ import (
 type Headroom struct {
 	IsLimited bool
 	Left      uint64
+	// CountThrough is the directory of the highest quota beside which a reservation is large, or zero.
+	CountThrough paddock.Inode
 }
 
 // admit comes after the checks of permission, since a call that fails anyway should say why.

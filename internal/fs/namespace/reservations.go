@@ -46,6 +46,9 @@ func (c *Call) reserve(n node, s schema.Span, cuts bool) error {
 	if err := c.Headroom.admit(next.Bytes - n.Reserved.Unwritten()); err != nil {
 		return err
 	}
+	if err := c.countReservation(n, next.Bytes-n.Reserved.Unwritten()); err != nil {
+		return err
+	}
 	p := n.id.Partition()
 	others := uint64(max(schema.ReservedBytes.Read(c.Tx, p)-int64(n.Reserved.Cost()), 0))
 	wanted := next.Cost() + cutBytes

@@ -18,6 +18,7 @@ import (
 //
 // A change adds to what is pending, blindly and in its inode's partition, so it conflicts with nothing and waits for no other partition.
 // Package meta/usage then carries the amounts up, a level at a time. Any amount may be carried, since the sums hold whatever it is.
+// A large move or reservation within a quota does that itself (sizes_at_once.go).
 
 // ChargeFor returns what an inode should be Charged.
 func ChargeFor(record *schema.Inode) schema.Charge {
@@ -64,6 +65,14 @@ func carry(tx kv.Tx, parent, dir paddock.Inode, amount schema.Usage) {
 	}
 }
 
+// handOver moves an amount from what p has pending for a directory to what the directory's own partition has.
+func handOver(tx kv.Tx, p paddock.Partition, dir paddock.Inode, amount schema.Usage) {
+	if p != dir.Partition() {
+		schema.PendingKey(p, dir).Add(tx, amount.Negated())
+		schema.PendingKey(dir.Partition(), dir).Add(tx, amount)
+	}
+}
+
 // NextStop returns the partition to which CarryUp would take what p has pending for dir. It compares nothing.
 // What is pending for a directory that has no name stays in its partition, where the amounts cancel since it is empty.
 func NextStop(tx kv.Tx, p paddock.Partition, dir paddock.Inode) (_ paddock.Partition, moves bool) {
@@ -85,8 +94,7 @@ func (n node) keepsTotal() bool {
 // CarryUp takes one step with an amount that p has pending for dir. It reports whether it has changed the total of a directory that has a quota.
 func CarryUp(tx kv.Tx, p paddock.Partition, dir paddock.Inode, amount schema.Usage) (limited bool) {
 	if dir.Partition() != p {
-		schema.PendingKey(p, dir).Add(tx, amount.Negated())
-		schema.PendingKey(dir.Partition(), dir).Add(tx, amount)
+		handOver(tx, p, dir, amount)
 		return false
 	}
 	n := node{dir, schema.Decoded[schema.Inode](tx.Get(schema.InodeKey(dir)))}

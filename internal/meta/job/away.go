@@ -36,9 +36,9 @@ func (a *Away) await(ctx context.Context) (isBack bool) {
 	return isBack
 }
 
-// Needs returns an Away if p does not answer. That takes no time if other items wait for p already, so they hold up none that need it not.
-func (j *Job[Item]) Needs(db kv.DB, p paddock.Partition) error {
-	away := &Away{Who: fmt.Sprintf("partition %d", p), IsBack: func(ctx context.Context) bool {
+// PartitionAway is the error for a partition.
+func PartitionAway(db kv.DB, p paddock.Partition) *Away {
+	return &Away{Who: fmt.Sprintf("partition %d", p), IsBack: func(ctx context.Context) bool {
 		ctx, cancel := context.WithTimeout(ctx, absentAfter)
 		defer cancel()
 		return db.View(ctx, p, func(tx kv.Tx) error {
@@ -46,7 +46,11 @@ func (j *Job[Item]) Needs(db kv.DB, p paddock.Partition) error {
 			return nil
 		}) == nil
 	}}
-	if j.WaitsFor(away.Who) || !away.IsBack(j.ctx) {
+}
+
+// Needs returns an Away if p does not answer. That takes no time if other items wait for p already, so they hold up none that need it not.
+func (j *Job[Item]) Needs(db kv.DB, p paddock.Partition) error {
+	if away := PartitionAway(db, p); j.WaitsFor(away.Who) || !away.IsBack(j.ctx) {
 		return away
 	}
 	return nil

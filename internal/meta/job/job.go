@@ -114,16 +114,16 @@ func (j *Job[Item]) noteEach(items []Item, failures []kv.Failure[Item], ofTheRes
 	j.Note(ofTheRest, items...)
 }
 
-// Update is Do with kv.UpdateEach in the job's partition, which is not stuck while its transactions succeed. It returns how many items are known to be done.
-func (j *Job[Item]) Update(ctx context.Context, db kv.DB, items []Item, begin func(kv.Tx) kv.Step[Item]) (done int) {
-	if len(items) == 0 {
-		return 0
-	}
+// Update is Do with kv.UpdateEach in the job's partition, which is not stuck while its transactions succeed. It returns the items that it has set aside.
+func (j *Job[Item]) Update(ctx context.Context, db kv.DB, items []Item, begin func(kv.Tx) kv.Step[Item]) (left []Item) {
 	failures, err := kv.UpdateEach(ctx, watched[Item]{db, j, items}, j.Partition, items, begin)
 	if j.noteEach(items, failures, err); err != nil {
-		return 0
+		return items
 	}
-	return len(items) - len(failures)
+	for _, f := range failures {
+		left = append(left, f.Item)
+	}
+	return left
 }
 
 // watched makes an attempt of each transaction.
@@ -211,6 +211,14 @@ func (j *Job[Item]) IsAside(item Item) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	return j.failing[item].hold != ""
+}
+
+// IsResting is IsAside for an item that waits for no server, and so would probably fail again.
+func (j *Job[Item]) IsResting(item Item) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	_, isAway := errors.AsType[*Away](j.failing[item].err)
+	return j.failing[item].hold != "" && !isAway
 }
 
 // Retain forgets the items that are gone. It is for a job without Again, after a pass that has looked at all that there are.

@@ -20,7 +20,8 @@ const (
 	// maxBacklog bounds the keys that one backlog remembers. The rest wait in the store.
 	maxBacklog = 1 << 18
 	// rescanEvery bounds how long a row can go unnoticed, whatever the Lookout missed.
-	rescanEvery = 5 * time.Minute
+	rescanEvery      = 5 * time.Minute
+	preparedPatience = time.Second
 )
 
 // A Lookout tells a leader of new work as it is stored.
@@ -105,8 +106,9 @@ type backlog struct {
 	stirred wait.Bell
 
 	// Only the taker uses these.
-	unscanned kv.Range // what is left of the scan under way
-	scannedAt time.Time
+	unscanned          kv.Range // what is left of the scan under way
+	scannedAt          time.Time
+	hasAwaitedPrepared bool
 	// job is nil until begin.
 	job *job.Job[kv.Key]
 
@@ -166,6 +168,16 @@ func (b *backlog) await(ctx context.Context) bool {
 
 // take empties the backlog, and adds a page of the scan if one is under way or due.
 func (b *backlog) take(ctx context.Context) (keys []kv.Key, scanning bool) {
+	heard, scanned, scanning := b.takeApart(ctx)
+	if len(scanned) == 0 {
+		return heard, scanning
+	}
+	keys = append(heard, scanned...)
+	slices.Sort(keys)
+	return slices.Compact(keys), scanning
+}
+
+func (b *backlog) takeApart(ctx context.Context) (heard, scanned []kv.Key, scanning bool) {
 	b.mu.Lock()
 	taken := b.keys
 	b.keys = map[kv.Key]struct{}{}
@@ -174,16 +186,20 @@ func (b *backlog) take(ctx context.Context) (keys []kv.Key, scanning bool) {
 	}
 	b.mu.Unlock()
 	if b.unscanned.From != "" {
-		b.scan(ctx, taken)
+		scanned = b.scan(ctx)
 	}
-	return slices.Sorted(maps.Keys(taken)), b.unscanned.From != ""
+	return slices.Sorted(maps.Keys(taken)), scanned, b.unscanned.From != ""
 }
 
 // scan moves the scan on by a page. After a failure it stays where it was.
-func (b *backlog) scan(ctx context.Context, into map[kv.Key]struct{}) {
-	snapshot, err := b.store.SnapshotOf(ctx, b.rows.From.Partition(), b.rows)
+func (b *backlog) scan(ctx context.Context) (keys []kv.Key) {
+	if !b.hasAwaitedPrepared {
+		b.hasAwaitedPrepared = true
+		b.awaitPrepared(ctx)
+	}
+	snapshot, err := b.store.SnapshotNow(ctx, b.rows.From.Partition())
 	if err != nil {
-		return
+		return nil
 	}
 	defer snapshot.Close()
 	rows, rest := snapshot.Iterate(b.unscanned), kv.Range{}
@@ -193,10 +209,39 @@ func (b *backlog) scan(ctx context.Context, into map[kv.Key]struct{}) {
 			break
 		}
 		if k := rows.Key(); b.job == nil || !b.job.IsAside(k) {
-			into[k] = struct{}{}
+			keys = append(keys, k)
 		}
 	}
 	if rows.Close() == nil {
 		b.unscanned = rest
+	}
+	return keys
+}
+
+// awaitPrepared is for the changes that were prepared before the term began, which the Lookout never hears of.
+// An absent partition may have to decide one. The table is then scanned without it, and again afterwards.
+func (b *backlog) awaitPrepared(term context.Context) {
+	decided, isLate := make(chan struct{}), make(chan struct{})
+	go func() {
+		for term.Err() == nil {
+			if snapshot, err := b.store.SnapshotOf(term, b.rows.From.Partition(), b.rows); err == nil {
+				snapshot.Close()
+				break
+			}
+			wait.For(term, preparedPatience)
+		}
+		select {
+		case decided <- struct{}{}:
+		case <-isLate:
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.unheard = true
+			b.stirred.Ring()
+		}
+	}()
+	select {
+	case <-decided:
+	case <-time.After(preparedPatience):
+		close(isLate)
 	}
 }

@@ -26,6 +26,11 @@ func (b Backlog) Begin(term context.Context, doing, format string) *job.Job[kv.K
 // Take empties the backlog, and reports whether a scan of the table has more to add. One call may be under way at a time.
 func (b Backlog) Take(ctx context.Context) (keys []kv.Key, scanning bool) { return b.b.take(ctx) }
 
+// TakeApart is Take, for a caller to whom it matters whether a row has changed or has only been scanned.
+func (b Backlog) TakeApart(ctx context.Context) (heard, scanned []kv.Key, scanning bool) {
+	return b.b.takeApart(ctx)
+}
+
 // Add gives back keys whose work is not done.
 func (b Backlog) Add(keys ...kv.Key) { b.b.add(keys...) }
 

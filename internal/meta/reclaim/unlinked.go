@@ -57,7 +57,8 @@ func (r *reclaimer) freeUnlinked(term context.Context, p paddock.Partition) {
 			turn <- struct{}{}
 			defer func() { <-turn }()
 			pace(term, &freeing, slices.Sorted(maps.Keys(unheld)), inodesPerTransaction, over, func(batch []kv.Key) {
-				r.metrics.freedInodes.Add(float64(j.Update(striking(term, schema.UnlinkedInodes), r.store, batch, kv.Weighed(unheld.free))))
+				left := j.Update(striking(term, schema.UnlinkedInodes), r.store, batch, kv.Weighed(unheld.free))
+				r.metrics.freedInodes.Add(float64(len(batch) - len(left)))
 			})
 			return nil
 		})
@@ -127,7 +128,7 @@ func closeThrough(tx kv.Tx, p paddock.Partition, through, now int64) {
 }
 
 func (r *reclaimer) readUnlinked(ctx context.Context, p paddock.Partition, keys []kv.Key) (listed unlinked, err error) {
-	snapshot, err := r.store.SnapshotOf(ctx, p, schema.UnlinkedInodes.In(p))
+	snapshot, err := r.store.SnapshotNow(ctx, p) // a row that it lacks is heard of later
 	if err != nil {
 		return nil, err
 	}

@@ -119,6 +119,7 @@ type parents struct {
 
 type parentage struct {
 	parent paddock.Inode
+	quota  schema.Quota
 	// readAt is zero if the last read failed.
 	readAt       time.Time
 	isRefreshing atomic.Bool
@@ -131,7 +132,7 @@ func newParents() parents {
 
 func (p parents) remember(at level) {
 	if at.record != nil && at.record.IsDir() {
-		p.Add(at.id, &parentage{parent: at.parent(), readAt: time.Now()})
+		p.Add(at.id, &parentage{parent: at.parent(), quota: limitsOf(at.record), readAt: time.Now()})
 	}
 }
 
@@ -158,7 +159,7 @@ func (t *term) readParent(ctx context.Context, id paddock.Inode, known *parentag
 	at, err := t.read(ctx, id)
 	switch {
 	case err != nil:
-		t.parents.Add(id, &parentage{parent: known.parent})
+		t.parents.Add(id, &parentage{parent: known.parent, quota: known.quota})
 		return known.parent
 	case at.record == nil:
 		t.parents.Remove(id)
@@ -167,13 +168,27 @@ func (t *term) readParent(ctx context.Context, id paddock.Inode, known *parentag
 	return at.parent()
 }
 
-// lineage returns an inode and those that lately lay above it.
-func (t *term) lineage(ctx context.Context, id paddock.Inode) map[paddock.Inode]bool {
-	seen := map[paddock.Inode]bool{}
-	for ; id != 0 && !seen[id]; id = t.parentOf(ctx, id) {
-		if seen[id] = true; id == paddock.Root {
+// lineage returns an inode and those that lately lay above it, the nearest first.
+func (t *term) lineage(ctx context.Context, id paddock.Inode) (line []paddock.Inode) {
+	for seen := map[paddock.Inode]bool{0: true}; !seen[id]; id = t.parentOf(ctx, id) {
+		if seen[id], line = true, append(line, id); id == paddock.Root {
 			break
 		}
 	}
-	return seen
+	return line
+}
+
+// quotaOf returns what a directory's limits lately were.
+func (t *term) quotaOf(ctx context.Context, dir paddock.Inode) schema.Quota {
+	if t.told.of(dir) == 0 {
+		return schema.Quota{}
+	}
+	t.parentOf(ctx, dir)
+	if known, ok := t.parents.Get(dir); ok && known.quota == (schema.Quota{}) && !known.readAt.IsZero() {
+		t.readParent(ctx, dir, known) // the quota is newer than that
+	}
+	if known, ok := t.parents.Get(dir); ok {
+		return known.quota
+	}
+	return schema.Quota{}
 }

@@ -22,6 +22,12 @@ const (
 	// It does so for less long for a change, which is refused as late and sent again if it waits for 400 ms.
 	writePatience  = time.Second
 	changePatience = 250 * time.Millisecond
+	hurryPause     = 10 * time.Millisecond
+
+	// A move is large from this share of a limit, and a reservation from this share of what is left. Smaller ones are counted as writes are.
+	// It takes 16,384 of those within the second or two that the totals trail by to use up what is left.
+	largeMoveShare        = 1 << 10
+	largeReservationShare = 1 << 14
 )
 
 // In each of these methods, home is the partition whose leader has the call.
@@ -33,31 +39,36 @@ func (k *Keeper) statesAbove(ctx context.Context, home paddock.Partition, id pad
 	if err != nil {
 		return 0
 	}
-	if told := t.told.Load(); told.any&wanted != 0 {
-		for above := range t.lineage(ctx, id) {
-			states |= told.states[above]
+	if t.told.any()&wanted != 0 {
+		for _, above := range t.lineage(ctx, id) {
+			states |= t.told.of(above)
 		}
 	}
 	return states
 }
 
-// tightest returns the limits that have least left, of the quotas that lie at or above one inode and not at or above another, which may be zero.
-func (k *Keeper) tightest(ctx context.Context, in, outside paddock.Inode) (least api.LimitsReply, _ error) {
+// quotasAbove returns those that lie at or above one inode and not at or above another, which may be zero. The nearest is first.
+func (k *Keeper) quotasAbove(ctx context.Context, in, outside paddock.Inode) ([]level, error) {
 	levels, err := k.climb(ctx, in)
 	if err != nil {
-		return least, err
+		return nil, err
 	}
 	shared, err := k.climb(ctx, outside)
 	if err != nil {
-		return least, err
+		return nil, err
 	}
-	for _, at := range levels {
-		if at.isLimited() && !slices.ContainsFunc(shared, func(other level) bool { return other.id == at.id }) {
-			limits := at.limits()
-			least.Bytes, least.Files = tighter(least.Bytes, limits.Bytes), tighter(least.Files, limits.Files)
-		}
+	return slices.DeleteFunc(levels, func(at level) bool {
+		return !at.isLimited() || slices.ContainsFunc(shared, func(other level) bool { return other.id == at.id })
+	}), nil
+}
+
+// tightest returns the limits that have least left.
+func tightest(quotas []level) (least api.LimitsReply) {
+	for _, at := range quotas {
+		limits := at.limits()
+		least.Bytes, least.Files = tighter(least.Bytes, limits.Bytes), tighter(least.Files, limits.Files)
 	}
-	return least, nil
+	return least
 }
 
 func tighter(a, b api.Limit) api.Limit {
@@ -67,48 +78,61 @@ func tighter(a, b api.Limit) api.Limit {
 	return a
 }
 
-// headroom returns what a measure makes of the tightest limits. It is unlimited if those cannot be read in time.
+// A need is what one call would add.
+type need struct {
+	// It would add to the quotas above in, but for those above outside, which may be zero.
+	in, outside paddock.Inode
+	// refusedBy has the states that refuse it. So does a limit on bytes that leaves less than bytes.
+	refusedBy schema.QuotaState
+	bytes     uint64
+	patience  time.Duration
+}
+
+func (n need) isRefusedBy(at level) bool {
+	limit := at.limits().Bytes
+	return at.state()&n.refusedBy != 0 || limit.Max > 0 && limit.Left() < n.bytes
+}
+
+// weighFor returns the quotas that a call must satisfy. There are none if they cannot be read in time.
 //
-// If that is less than is wanted, the totals may only have yet to hear of a delete. A program that has just emptied a file
-// to write it again would then lose it. So they are hurried and read again, unless refusals come too often for that.
-func (k *Keeper) headroom(ctx context.Context, in, outside paddock.Inode, wanted uint64, patience time.Duration, measure measure) namespace.Headroom {
-	read := func() namespace.Headroom {
+// A total may have heard of only one half of a move, or have yet to hear of a delete. A program that has just emptied a file to write it again would then lose it.
+// So the totals are hurried and read again before a full quota is taken to have room, and before a refusal, unless refusals come too often for that.
+func (k *Keeper) weighFor(ctx context.Context, home paddock.Partition, n need) []level {
+	read := func() []level {
 		ctx, cancel := context.WithTimeout(ctx, climbPatience)
 		defer cancel()
-		least, err := k.tightest(ctx, in, outside)
-		if err != nil {
-			return namespace.Headroom{}
+		quotas, _ := k.quotasAbove(ctx, n.in, n.outside)
+		return quotas
+	}
+	t, err := k.termOf(home)
+	if err != nil {
+		return nil
+	}
+	quotas := read()
+	if slices.ContainsFunc(quotas, n.isRefusedBy) {
+		if k.secondLooks.Tokens() < 1 {
+			return quotas
 		}
-		return measure(least)
+	} else if !slices.ContainsFunc(quotas, func(at level) bool { return t.told.of(at.id)&n.refusedBy != 0 }) {
+		return quotas
 	}
-	found := read()
-	if found.IsLimited && found.Left < wanted && k.secondLooks.Allow() {
-		k.hurry(ctx, patience)
-		return read()
+	k.hurryTogether(ctx, n.patience)
+	if quotas = read(); slices.ContainsFunc(quotas, n.isRefusedBy) {
+		k.secondLooks.Allow()
 	}
-	return found
+	return quotas
 }
 
-func isFull(l api.Limit) bool { return l.Max > 0 && l.Left() == 0 }
-
-// A measure turns limits into the headroom for one kind of call. The three below leave either none or any amount.
-type measure func(api.LimitsReply) namespace.Headroom
-
-func ofFiles(l api.LimitsReply) namespace.Headroom {
-	return namespace.Headroom{IsLimited: isFull(l.Files)}
-}
-func ofBytes(l api.LimitsReply) namespace.Headroom {
-	return namespace.Headroom{IsLimited: isFull(l.Bytes)}
-}
-func ofBoth(l api.LimitsReply) namespace.Headroom {
-	return namespace.Headroom{IsLimited: isFull(l.Bytes) || isFull(l.Files)}
+// headroom is either none or any amount.
+func (k *Keeper) headroom(ctx context.Context, home paddock.Partition, n need) namespace.Headroom {
+	return namespace.Headroom{IsLimited: slices.ContainsFunc(k.weighFor(ctx, home, n), n.isRefusedBy)}
 }
 
 // ForMake returns the headroom for a new inode in dir, and whether a write to it might be refused.
 func (k *Keeper) ForMake(ctx context.Context, dir paddock.Inode) (files namespace.Headroom, mayBeFull bool) {
 	states := k.statesAbove(ctx, dir.Partition(), dir, schema.Full)
 	if states&schema.FilesFull != 0 {
-		files = k.headroom(ctx, dir, 0, 1, changePatience, ofFiles)
+		files = k.headroom(ctx, dir.Partition(), need{in: dir, refusedBy: schema.FilesFull, patience: changePatience})
 	}
 	return files, states&schema.BytesFull != 0
 }
@@ -118,7 +142,30 @@ func (k *Keeper) ForMove(ctx context.Context, home paddock.Partition, from, to p
 	if from == to || k.statesAbove(ctx, home, to, schema.Full)&schema.Full == 0 {
 		return namespace.Headroom{}
 	}
-	return k.headroom(ctx, to, from, 1, changePatience, ofBoth)
+	return k.headroom(ctx, home, need{in: to, outside: from, refusedBy: schema.Full, patience: changePatience})
+}
+
+// Mover returns a namespace.Call's IsLargeMove, which is nil if there is no quota.
+func (k *Keeper) Mover(ctx context.Context, home paddock.Partition) namespace.MoveJudge {
+	t, err := k.termOf(home)
+	if err != nil || t.told.any() == 0 {
+		return nil
+	}
+	return func(from, to paddock.Inode, amount schema.Usage) (meeting paddock.Inode, isLarge bool) {
+		above := t.lineage(ctx, to)
+		for _, dir := range slices.Backward(above) {
+			quota := t.quotaOf(ctx, dir)
+			if (quota.Bytes == 0 || amount.Bytes <= int64(quota.Bytes/largeMoveShare)) && (quota.Files == 0 || amount.Inodes() <= int64(quota.Files/largeMoveShare)) {
+				continue
+			}
+			left := t.lineage(ctx, from)
+			if shared := slices.IndexFunc(left, func(id paddock.Inode) bool { return slices.Contains(above, id) }); shared >= 0 {
+				return left[shared], slices.Contains(left, dir)
+			}
+			return dir, true // a partition on the way is absent, and would keep the subtraction
+		}
+		return 0, false
+	}
 }
 
 func (k *Keeper) mayBeFullOfBytes(ctx context.Context, file paddock.Inode) bool {
@@ -130,7 +177,7 @@ func (k *Keeper) ForGrowth(ctx context.Context, file paddock.Inode) namespace.He
 	if !k.mayBeFullOfBytes(ctx, file) {
 		return namespace.Headroom{}
 	}
-	return k.headroom(ctx, file, 0, 1, changePatience, ofBytes)
+	return k.headroom(ctx, file.Partition(), need{in: file, refusedBy: schema.BytesFull, patience: changePatience})
 }
 
 // ForReservation returns how many bytes are left for a file. One call can reserve any number, so it is weighed even if no quota is full.
@@ -138,9 +185,15 @@ func (k *Keeper) ForReservation(ctx context.Context, file paddock.Inode, wanted 
 	if k.statesAbove(ctx, file.Partition(), file, schema.HasQuota) == 0 {
 		return namespace.Headroom{}
 	}
-	return k.headroom(ctx, file, 0, wanted, changePatience, func(l api.LimitsReply) namespace.Headroom {
-		return namespace.Headroom{IsLimited: l.Bytes.Max > 0, Left: l.Bytes.Left()}
-	})
+	quotas := k.weighFor(ctx, file.Partition(), need{in: file, refusedBy: schema.BytesFull, bytes: wanted, patience: changePatience})
+	least := tightest(quotas).Bytes
+	headroom := namespace.Headroom{IsLimited: least.Max > 0, Left: least.Left()}
+	for _, at := range quotas {
+		if limit := at.limits().Bytes; limit.Max > 0 && wanted > limit.Left()/largeReservationShare {
+			headroom.CountThrough = at.id
+		}
+	}
+	return headroom
 }
 
 // AdmitWrite answers api.AdmitWrite.
@@ -153,7 +206,7 @@ func (k *Keeper) AdmitWrite(ctx context.Context, r *api.AdmitWriteRequest) (*api
 		grows, err = namespace.FillsHoles(tx, r)
 		return err
 	})
-	if err == nil && grows && k.headroom(ctx, r.Inode, 0, 1, writePatience, ofBytes).IsLimited {
+	if err == nil && grows && k.headroom(ctx, r.Inode.Partition(), need{in: r.Inode, refusedBy: schema.BytesFull, patience: writePatience}).IsLimited {
 		err = syscall.EDQUOT
 	}
 	return &api.AdmitWriteReply{MayBeFull: true}, err

@@ -1,10 +1,9 @@
 package usage
 
 import (
-	"context"
-	"maps"
-
-	"golang.org/x/sync/errgroup"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
@@ -13,76 +12,102 @@ import (
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
-// news is what a partition has been told of every quota. It is never changed once it is in use.
+// statesPerRead are read from the partition's own rows in one view.
+const statesPerRead = 1024
+
+// news is what a partition has been told of every quota.
 type news struct {
+	// bits has each bit that some state has.
+	bits atomic.Int64
+
+	mu     sync.RWMutex
 	states map[paddock.Inode]schema.QuotaState
-	// any has each bit that some state has.
-	any schema.QuotaState
+	// counts says how many quotas are in each state.
+	counts map[schema.QuotaState]int
 }
 
-// followStates keeps the term's news equal to the partition's rows. The backlog offers every row again from time to time,
-// and each is then checked against its source. That mends what a salvage, or a leader that died halfway, has left.
+func newNews() *news {
+	return &news{states: map[paddock.Inode]schema.QuotaState{}, counts: map[schema.QuotaState]int{}}
+}
+
+func (n *news) any() schema.QuotaState { return schema.QuotaState(n.bits.Load()) }
+
+func (n *news) of(dir paddock.Inode) schema.QuotaState {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return n.states[dir]
+}
+
+func (n *news) learn(states map[paddock.Inode]schema.QuotaState) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for dir, state := range states {
+		if was := n.states[dir]; was != 0 {
+			if n.counts[was]--; n.counts[was] == 0 {
+				delete(n.counts, was)
+			}
+		}
+		if delete(n.states, dir); state != 0 {
+			n.states[dir], n.counts[state] = state, n.counts[state]+1
+		}
+	}
+	var bits schema.QuotaState
+	for state := range n.counts {
+		bits |= state
+	}
+	n.bits.Store(int64(bits))
+}
+
+// followStates keeps the term's news equal to the partition's rows, and has each change of an original copied.
+// The backlog scans the rows as the term begins and from time to time, and they are then compared with other partitions' in bulk.
+// That mends what a salvage, or a leader that died halfway, has left.
 func (t *term) followStates() {
 	rows := t.Lookout.Follow(t.ctx, t.Store, t.partition, schema.QuotaStates)
+	reading := rows.Begin(t.ctx, "read the state of a quota", "directory %d")
+	defer reading.End()
 	for t.ctx.Err() == nil {
-		keys, scanning := rows.Take(t.ctx)
-		switch err := t.learn(keys); {
-		case err != nil:
-			rows.Add(keys...)
-			t.trouble("read the states of quotas", err)
-		case scanning:
+		heard, scanned, scanning := rows.TakeApart(t.ctx)
+		for keys := range slices.Chunk(slices.Concat(heard, scanned), statesPerRead) {
+			reading.Do(keys, func() ([]kv.Failure[kv.Key], error) { return nil, t.readStates(keys) })
+		}
+		changed, listed := t.ownAmong(heard), t.ownAmong(scanned)
+		t.tell(changed)
+		t.reviews.add(slices.Concat(changed, listed)...)
+		t.compareCopies(scanned)
+		if scanning {
 			wait.For(t.ctx, roundPause)
-		default:
+		} else {
 			rows.Await(t.ctx)
 		}
 	}
 }
 
-func (t *term) learn(keys []kv.Key) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	next := &news{states: map[paddock.Inode]schema.QuotaState{}}
-	maps.Copy(next.states, t.told.Load().states)
+func (t *term) readStates(keys []kv.Key) error {
+	states := map[paddock.Inode]schema.QuotaState{}
 	err := t.view(t.ctx, t.partition, func(tx kv.Tx) {
 		for _, k := range keys {
-			next.states[inodeOf(k)] = schema.QuotaState(kv.Counter(kv.Peek(tx, schema.QuotaStateKey(t.partition, inodeOf(k)))))
+			states[inodeOf(k)] = schema.QuotaState(kv.Counter(kv.Peek(tx, schema.QuotaStateKey(t.partition, inodeOf(k)))))
 		}
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		t.told.learn(states)
 	}
-	maps.DeleteFunc(next.states, func(_ paddock.Inode, state schema.QuotaState) bool { return state == 0 })
-	for _, state := range next.states {
-		next.any |= state
-	}
-	t.told.Store(next)
-
-	ctx, cancel := context.WithTimeout(t.ctx, stepTimeout)
-	defer cancel()
-	var checks errgroup.Group
-	checks.SetLimit(stepsAtOnce)
-	for _, k := range keys {
-		if dir := inodeOf(k); dir.Partition() == t.partition {
-			t.makeDue(true, dir)
-		} else {
-			checks.Go(func() error { return t.copyState(ctx, t.partition, dir) })
-		}
-	}
-	return checks.Wait()
+	return err
 }
 
-// newsIn returns no news of a partition that this server does not lead.
-func (k *Keeper) newsIn(p paddock.Partition) news {
-	if t, err := k.termOf(p); err == nil {
-		return *t.told.Load()
+// ownAmong returns the directories of this partition that the keys name.
+func (t *term) ownAmong(keys []kv.Key) (dirs []paddock.Inode) {
+	for _, k := range keys {
+		if dir := inodeOf(k); dir.Partition() == t.partition {
+			dirs = append(dirs, dir)
+		}
 	}
-	return news{}
+	return dirs
 }
 
 // Room returns what the leader of the control partition adds to the Room that it tells the mounts of.
 func (k *Keeper) Room() api.Room {
-	if k.newsIn(paddock.Control).any&schema.BytesFull != 0 {
+	if t, err := k.termOf(paddock.Control); err == nil && t.told.any()&schema.BytesFull != 0 {
 		return api.QuotaFull
 	}
 	return 0

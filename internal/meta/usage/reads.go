@@ -24,6 +24,8 @@ const (
 	// readPatience is how long a reader of totals waits for them to settle.
 	readPatience  = 600 * time.Millisecond
 	quotasPerPage = 32
+	// quotasPerClimb are read at once, with their ancestors.
+	quotasPerClimb = 128
 )
 
 // readDir returns a directory that the caller may list.
@@ -91,7 +93,7 @@ func (k *Keeper) largest(ctx context.Context, dir paddock.Inode, byInodes bool) 
 }
 
 func (k *Keeper) subtotals(ctx context.Context, dir paddock.Inode) (all []subtotal, _ error) {
-	snapshot, err := k.Store.Snapshot(ctx, dir.Partition())
+	snapshot, err := k.Store.SnapshotNow(ctx, dir.Partition())
 	if err != nil {
 		return nil, err
 	}
@@ -111,10 +113,11 @@ func (k *Keeper) subtotals(ctx context.Context, dir paddock.Inode) (all []subtot
 func (k *Keeper) Limits(ctx context.Context, r *api.LimitsRequest) (*api.LimitsReply, error) {
 	var reply api.LimitsReply
 	if k.statesAbove(ctx, paddock.Control, r.Inode, schema.HasQuota) != 0 {
-		var err error
-		if reply, err = k.tightest(ctx, r.Inode, 0); err != nil {
+		quotas, err := k.quotasAbove(ctx, r.Inode, 0)
+		if err != nil {
 			return nil, err
 		}
+		reply = tightest(quotas)
 	}
 	return &reply, k.view(ctx, paddock.Control, func(tx kv.Tx) {
 		reply.Inodes = uint64(max(schema.TotalKey(0, paddock.Root).Peek(tx).Inodes(), 0)) + 1
@@ -142,24 +145,60 @@ func (k *Keeper) ListQuotas(ctx context.Context, r *api.ListQuotasRequest) (*api
 	if err := kv.ViewAll(ctx, k.Store, schema.QuotaStates.In(r.Dir.Partition()), func(key kv.Key, _ []byte) { dirs[inodeOf(key)] = true }); err != nil {
 		return nil, err
 	}
-	reply := &api.ListQuotasReply{}
-	for _, dir := range slices.Sorted(maps.Keys(dirs)) {
-		if dir <= r.After || len(reply.Quotas) == quotasPerPage {
-			continue
-		}
-		levels, err := k.climb(ctx, dir)
-		if err != nil {
+	later := slices.DeleteFunc(slices.Sorted(maps.Keys(dirs)), func(dir paddock.Inode) bool { return dir <= r.After })
+	reply, records := &api.ListQuotasReply{}, map[paddock.Inode]level{}
+	for some := range slices.Chunk(later, quotasPerClimb) {
+		if err := k.readWithAncestors(ctx, some, records); err != nil {
 			return nil, err
 		}
-		way, err := wayTo(levels, own, &r.Caller)
-		if err == paddock.ErrNeedGroups {
-			return nil, err
-		}
-		if at := levels[0]; err == nil && at.isLimited() {
-			reply.Quotas = append(reply.Quotas, api.ListedQuota{Dir: dir, Path: way, Limits: *at.record.Quota, Used: at.used})
+		for _, dir := range some {
+			at := records[dir]
+			way, err := wayTo(lineIn(records, dir), own, &r.Caller)
+			if err == paddock.ErrNeedGroups {
+				return nil, err
+			}
+			if err != nil || !at.isLimited() {
+				continue
+			}
+			if at.used, err = k.totalOf(ctx, at); err != nil {
+				return nil, err
+			}
+			if reply.Quotas = append(reply.Quotas, api.ListedQuota{Dir: dir, Path: way, Limits: *at.record.Quota, Used: at.used}); len(reply.Quotas) == quotasPerPage {
+				return reply, nil
+			}
 		}
 	}
 	return reply, nil
+}
+
+// readWithAncestors adds the records that are missing, a level of the tree at a time.
+func (k *Keeper) readWithAncestors(ctx context.Context, ids []paddock.Inode, into map[paddock.Inode]level) error {
+	for len(ids) > 0 {
+		ids = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(ids))), func(id paddock.Inode) bool { return id == 0 || into[id].id != 0 })
+		levels := make([]level, len(ids))
+		var reads errgroup.Group
+		for i, id := range ids {
+			reads.Go(func() (err error) {
+				levels[i], err = k.read(ctx, id)
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return err
+		}
+		for i, at := range levels {
+			into[at.id], ids[i] = at, at.parent()
+		}
+	}
+	return nil
+}
+
+// lineIn is climb among records that have been read.
+func lineIn(records map[paddock.Inode]level, id paddock.Inode) (levels []level) {
+	for seen := map[paddock.Inode]bool{0: true}; !seen[id]; id = records[id].parent() {
+		levels, seen[id] = append(levels, records[id]), true
+	}
+	return levels
 }
 
 // wayTo returns the path to one directory from another, if either lies beneath the other. Each comes with its ancestors.

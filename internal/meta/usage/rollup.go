@@ -1,6 +1,7 @@
 package usage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/job"
 	"github.com/paddockfs/paddock/internal/net/route"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -28,11 +30,12 @@ const (
 	roundPause      = 100 * time.Millisecond
 	burstRounds     = 16
 
+	// A directory's amount goes in a batch of directoriesPerStep, and in one that is eight times smaller after each setback.
+	// So one that another transaction holds up is soon alone.
 	directoriesPerStep = 512
-	stepsAtOnce        = 16
-	// stepTimeout bounds how long a partition that is down holds up the others.
-	stepTimeout = 2 * time.Second
-	troubleRest = 500 * time.Millisecond
+	mostSetbacks       = 3
+	// A round waits for its transactions for so long. The next ones then go on without those directories.
+	roundPatience = 250 * time.Millisecond
 	// maxScanned bounds the rows that a call of rollUp looks for.
 	maxScanned = 1 << 16
 )
@@ -45,17 +48,16 @@ func (t *term) rollAlways() {
 		if err != nil {
 			return
 		}
-		before := t.carried
 		keys, scanning := t.pending.Take(t.ctx)
-		err = t.round(keys)
-		hasCarried := t.carried != before
+		flights, _ := t.round(slices.DeleteFunc(dirsOf(keys), t.carrying.IsResting)) // its job has the failures
 		end()
 		switch {
-		case err != nil:
-			t.trouble("carry usage up", err)
-		case hasCarried:
+		case len(flights) > 0:
+			ctx, cancel := context.WithTimeout(t.ctx, roundPatience)
+			awaitLanding(ctx, flights)
+			cancel()
 			every := roundEvery
-			if t.told.Load().any != 0 {
+			if t.told.any() != 0 {
 				every = quotaRoundEvery
 			}
 			pace.SetLimit(rate.Every(every))
@@ -66,84 +68,166 @@ func (t *term) rollAlways() {
 	}
 }
 
-// An amount is what the partition had pending for a directory a moment ago.
-type amount struct {
-	dir paddock.Inode
-	schema.Usage
-}
-
-// round takes one step with what is pending under the keys, and gives them back to the backlog if it fails. It needs rolling.
-func (t *term) round(keys []kv.Key) (err error) {
-	defer func() {
-		if err != nil {
-			t.pending.Add(keys...)
-		}
-	}()
+func dirsOf(keys []kv.Key) []paddock.Inode {
 	dirs := make([]paddock.Inode, len(keys))
 	for i, k := range keys {
 		dirs[i] = inodeOf(k)
 	}
-	byStop := map[paddock.Partition][]amount{}
-	for some := range slices.Chunk(slices.Compact(dirs), directoriesPerStep) {
-		if err := t.plan(some, byStop); err != nil {
-			return err
-		}
-	}
-	if len(byStop) > 0 {
-		t.carried++
-	}
-	var stops errgroup.Group
-	stops.SetLimit(stepsAtOnce)
-	for _, stop := range slices.Sorted(maps.Keys(byStop)) {
-		stops.Go(func() error {
-			for some := range slices.Chunk(byStop[stop], directoriesPerStep) {
-				if err := t.carry(some); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return stops.Wait()
+	return slices.Compact(dirs)
 }
 
-// plan reads the amounts apart from the transactions that carry them. One of those that lost
-// a conflict would otherwise claim the pending counters, and hold up the creates that add to them.
-func (t *term) plan(dirs []paddock.Inode, byStop map[paddock.Partition][]amount) error {
-	ctx, cancel := context.WithTimeout(t.ctx, stepTimeout)
-	defer cancel()
-	var found map[paddock.Partition][]amount
-	err := t.view(ctx, t.partition, func(tx kv.Tx) {
-		found = map[paddock.Partition][]amount{}
-		for _, dir := range dirs {
-			if pending := schema.PendingKey(t.partition, dir).Peek(tx); pending != (schema.Usage{}) {
-				if stop, moves := namespace.NextStop(tx, t.partition, dir); moves && int(stop) < len(t.terms) {
-					found[stop] = append(found[stop], amount{dir, pending})
-				}
-			}
+func (t *term) carryAgain(dirs ...paddock.Inode) {
+	for _, dir := range dirs {
+		t.pending.Add(kv.Key(schema.PendingKey(t.partition, dir)))
+	}
+}
+
+// A course is where some amounts go, and how many setbacks their directories have had.
+type course struct {
+	stop     paddock.Partition
+	setbacks int
+}
+
+// A flight carries the amounts of one round that have one course.
+type flight struct {
+	course
+	dirs []paddock.Inode
+	// amounts are what the partition had pending for each a moment ago.
+	amounts map[paddock.Inode]schema.Usage
+	// missed has those that a later round has passed over. It needs the term's mu.
+	missed []paddock.Inode
+	landed chan struct{}
+	err    error
+}
+
+func awaitLanding(ctx context.Context, flights []*flight) (err error) {
+	for _, f := range flights {
+		select {
+		case <-f.landed:
+			err = cmp.Or(err, f.err)
+		case <-ctx.Done():
+			return paddock.Interrupted(ctx)
 		}
-	})
-	for stop, amounts := range found {
-		byStop[stop] = append(byStop[stop], amounts...)
 	}
 	return err
 }
 
-func (t *term) carry(amounts []amount) error {
-	ctx, cancel := context.WithTimeout(t.ctx, stepTimeout)
-	defer cancel()
+// round starts one step with what is pending for each directory that has none under way. It needs rolling.
+func (t *term) round(dirs []paddock.Inode) (started []*flight, _ error) {
+	t.mu.Lock()
+	dirs = slices.DeleteFunc(dirs, func(dir paddock.Inode) bool {
+		f := t.flights[dir]
+		if f != nil {
+			f.missed = append(f.missed, dir)
+		}
+		return f != nil
+	})
+	t.mu.Unlock()
+	if len(dirs) == 0 {
+		return nil, nil
+	}
+	steps, err := t.plan(dirs)
+	if err != nil {
+		t.carrying.Note(err, dirs...)
+		return nil, err
+	}
+	var idle []paddock.Inode
+	flights := map[course]*flight{}
+	t.mu.Lock()
+	if t.ctx.Err() != nil {
+		t.mu.Unlock()
+		return nil, paddock.ErrNotLeader
+	}
+	for _, dir := range dirs {
+		step, moves := steps[dir]
+		if !moves {
+			delete(t.setbacks, dir)
+			idle = append(idle, dir)
+			continue
+		}
+		c := course{step.stop, t.setbacks[dir]}
+		if flights[c] == nil {
+			flights[c] = &flight{course: c, amounts: map[paddock.Inode]schema.Usage{}, landed: make(chan struct{})}
+			started = append(started, flights[c])
+		}
+		f := flights[c]
+		f.dirs, f.amounts[dir], t.flights[dir] = append(f.dirs, dir), step.amount, f
+	}
+	if len(started) > 0 {
+		t.carried++
+		for _, f := range started {
+			t.duties.Go(func() { t.fly(f) })
+		}
+	}
+	t.mu.Unlock()
+	t.carrying.Note(nil, idle...)
+	// A call may have carried its own amount through a quota's directory.
+	t.due.add(slices.DeleteFunc(idle, func(dir paddock.Inode) bool { return dir.Partition() != t.partition || t.told.of(dir) == 0 })...)
+	return started, nil
+}
+
+type plannedStep struct {
+	stop   paddock.Partition
+	amount schema.Usage
+}
+
+// plan reads the amounts apart from the transactions that carry them, which then compare no counter that creates add to.
+// It waits for no prepared change, since that may be an absent partition's. Any amount may be carried, and the Lookout hears of the rest.
+func (t *term) plan(dirs []paddock.Inode) (map[paddock.Inode]plannedStep, error) {
+	snapshot, err := t.Store.SnapshotNow(t.ctx, t.partition)
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	steps, view := map[paddock.Inode]plannedStep{}, snapshot.Tx(t.partition)
+	for _, dir := range dirs {
+		if pending := schema.PendingKey(t.partition, dir).Get(view); pending != (schema.Usage{}) {
+			if stop, moves := namespace.NextStop(view, t.partition, dir); moves && int(stop) < len(t.terms) {
+				steps[dir] = plannedStep{stop, pending}
+			}
+		}
+	}
+	return steps, view.Err()
+}
+
+// fly never repeats a transaction that has failed, which may have been committed. Its amounts are read afresh.
+func (t *term) fly(f *flight) {
+	defer close(f.landed)
+	for some := range slices.Chunk(f.dirs, directoriesPerStep>>(3*f.setbacks)) {
+		err := t.step(func(ctx context.Context) error {
+			return t.reach(f.stop, func() error { return t.carry(ctx, some, f.amounts) })
+		})
+		_, isAway := errors.AsType[*job.Away](err)
+		t.mu.Lock()
+		for _, dir := range some {
+			if delete(t.flights, dir); err == nil {
+				delete(t.setbacks, dir)
+			} else if !isAway {
+				t.setbacks[dir] = min(f.setbacks+1, mostSetbacks)
+			}
+		}
+		t.mu.Unlock()
+		t.carrying.Note(err, some...)
+		f.err = cmp.Or(f.err, err)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.carryAgain(f.missed...)
+}
+
+func (t *term) carry(ctx context.Context, dirs []paddock.Inode, amounts map[paddock.Inode]schema.Usage) error {
 	var limited []paddock.Inode
 	err := t.Store.Update(ctx, t.partition, func(tx kv.Tx) error {
 		limited = nil
-		for _, a := range amounts {
-			if namespace.CarryUp(tx, t.partition, a.dir, a.Usage) {
-				limited = append(limited, a.dir)
+		for _, dir := range dirs {
+			if namespace.CarryUp(tx, t.partition, dir, amounts[dir]) {
+				limited = append(limited, dir)
 			}
 		}
 		return nil
 	})
 	t.transactions.Inc()
-	t.makeDue(false, limited...) // even after a failure, whose outcome may be unknown
+	t.due.add(limited...) // even after a failure, whose outcome may be unknown
 	return err
 }
 
@@ -152,31 +236,46 @@ func (k *Keeper) rollUp(ctx context.Context, request *rollRequest) (*rollReply, 
 	if err != nil {
 		return nil, err
 	}
-	end, err := take(ctx, t.rolling)
-	if err != nil {
-		return nil, err
-	}
-	defer end()
-	before, reply := t.carried, &rollReply{}
-	keys, _ := t.pending.Take(t.ctx)
-	if err = t.round(keys); err == nil && t.carried == before {
+	reply := &rollReply{}
+	hasCarried, err := t.rollNow(ctx, nil, &reply.Carried)
+	if err == nil && !hasCarried {
 		// The backlog is only a hint. It lacks, for one, the rows of a directory that fsck has since repaired.
+		var keys []kv.Key
 		if keys, err = t.scanPending(ctx); err == nil {
-			err = t.round(keys)
+			_, err = t.rollNow(ctx, keys, &reply.Carried)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	reply.Carried = t.carried
 	return reply, k.view(ctx, t.partition, func(tx kv.Tx) {
 		reply.Counting = kv.Counter(kv.Peek(tx, schema.ChargedBelow.Key(t.partition))) != schema.AllCharged
 		reply.Salvaged = kv.Peek(tx, schema.Salvaged.Key(t.partition)) != nil
 	})
 }
 
+// rollNow has a round with the backlog and some more keys, and waits for all that is then under way.
+func (t *term) rollNow(ctx context.Context, more []kv.Key, carried *uint64) (hasCarried bool, _ error) {
+	end, err := take(ctx, t.rolling)
+	if err != nil {
+		return false, err
+	}
+	keys, _ := t.pending.Take(t.ctx)
+	t.mu.Lock()
+	earlier := slices.Collect(maps.Values(t.flights))
+	t.mu.Unlock()
+	started, err := t.round(dirsOf(slices.Sorted(slices.Values(append(keys, more...)))))
+	if len(earlier) > 0 {
+		t.carried++ // since the round may have passed over something
+	}
+	*carried = t.carried
+	end()
+	return len(started)+len(earlier) > 0, cmp.Or(err, awaitLanding(ctx, append(started, earlier...)))
+}
+
+// scanPending waits for the changes that are prepared, since an amount may be in one.
 func (t *term) scanPending(ctx context.Context) (keys []kv.Key, _ error) {
-	snapshot, err := t.Store.Snapshot(ctx, t.partition)
+	snapshot, err := t.Store.SnapshotOf(ctx, t.partition, schema.PendingUsage.In(t.partition))
 	if err != nil {
 		return nil, err
 	}
@@ -230,4 +329,11 @@ func (k *Keeper) hurry(ctx context.Context, patience time.Duration) Progress {
 	defer cancel()
 	progress, _ := Settle(ctx, k.Store.Router(), len(k.terms), 2*burstRounds) // a failure leaves it unsettled
 	return progress
+}
+
+// hurryTogether is hurry for calls, of which there may be thousands at once.
+func (k *Keeper) hurryTogether(ctx context.Context, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = k.hurries.Join(ctx, struct{}{}) // its only error is that the time is up
 }

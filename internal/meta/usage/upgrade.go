@@ -2,65 +2,86 @@ package usage
 
 import (
 	"math"
-	"slices"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/job"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
-const (
-	// inodesPerPage is how many are looked at in one snapshot, and inodesPerStep how many one transaction charges.
-	inodesPerPage = 8192
-	inodesPerStep = 512
-)
+// inodesPerPage is how many are looked at in one snapshot.
+const inodesPerPage = 8192
 
 // chargeOldInodes goes once through the partition, beside the mounts. Whatever they save meanwhile is charged by that.
+// It goes on past an inode that fails, and returns to it at the end. ChargedBelow stays below it until then.
 func (t *term) chargeOldInodes() {
-	for done := false; !done && t.ctx.Err() == nil; {
-		var err error
-		if done, err = t.chargePage(); err != nil {
-			t.trouble("count the files of an earlier release", err)
+	counting := t.begin("count the files of an earlier release", nil)
+	defer counting.End()
+	var failed []paddock.Inode
+	for from := int64(0); from != schema.AllCharged; {
+		var old []paddock.Inode
+		var isDone bool
+		first := paddock.MakeInode(t.partition, 0) // stands for the page, and is no inode's number
+		ok := counting.Insist(first, func() (err error) {
+			old, from, isDone, err = t.findUncharged(from)
+			return err
+		})
+		if !ok || isDone {
+			return
+		}
+		for failed = t.charge(counting, append(failed, old...)); len(failed) > 0 && (from == schema.AllCharged || len(failed) >= inodesPerPage); failed = t.charge(counting, failed) {
+			if !wait.For(t.ctx, roundPause) {
+				return
+			}
+		}
+		if len(failed) == 0 && !counting.Insist(first, func() error { return t.markCharged(from) }) {
+			return
 		}
 	}
 }
 
-func (t *term) chargePage() (done bool, _ error) {
-	old, from, next, err := t.findUncharged()
-	if err != nil || from == schema.AllCharged {
-		return err == nil, err
-	}
-	for some := range slices.Chunk(old, inodesPerStep) {
-		err := t.Store.Update(t.ctx, t.partition, func(tx kv.Tx) error {
-			for _, id := range some {
-				namespace.ChargeOld(tx, id)
-			}
-			return t.Store.Room(t.partition)
-		})
-		if err != nil {
-			return false, err
+// charge returns the inodes that are set aside.
+func (t *term) charge(counting *job.Job[paddock.Inode], old []paddock.Inode) (failed []paddock.Inode) {
+	var due []paddock.Inode
+	for _, id := range old {
+		if counting.IsAside(id) {
+			failed = append(failed, id)
+		} else {
+			due = append(due, id)
 		}
 	}
-	err = t.Store.Update(t.ctx, t.partition, func(tx kv.Tx) error {
-		schema.ChargedBelow.Set(tx, t.partition, next)
+	if err := t.Store.Room(t.partition); err != nil {
+		counting.Note(err, due...)
+		return old
+	}
+	return append(failed, counting.Update(t.ctx, t.Store, due, kv.Weighed(func(tx kv.Tx, id paddock.Inode) bool {
+		namespace.ChargeOld(tx, id)
+		return true
+	}))...)
+}
+
+func (t *term) markCharged(below int64) error {
+	return t.Store.Update(t.ctx, t.partition, func(tx kv.Tx) error {
+		schema.ChargedBelow.Set(tx, t.partition, below)
 		return nil
 	})
-	return err == nil && next == schema.AllCharged, err
 }
 
-// findUncharged returns those of the next page, and the values of ChargedBelow before and after it.
-func (t *term) findUncharged() (old []paddock.Inode, from, next int64, _ error) {
-	snapshot, err := t.Store.Snapshot(t.ctx, t.partition)
+// findUncharged returns those of the page that begins at from, or at ChargedBelow if that is later, and where the next begins.
+func (t *term) findUncharged(from int64) (old []paddock.Inode, next int64, isDone bool, _ error) {
+	snapshot, err := t.Store.SnapshotNow(t.ctx, t.partition)
 	if err != nil {
-		return nil, 0, 0, err
+		return nil, from, false, err
 	}
 	defer snapshot.Close()
 	stored, err := snapshot.Get(schema.ChargedBelow.Key(t.partition))
-	if from, next = kv.Counter(stored), schema.AllCharged; err != nil || from == schema.AllCharged {
-		return nil, from, next, err
+	if isDone = kv.Counter(stored) == schema.AllCharged; err != nil || isDone {
+		return nil, from, isDone, err
 	}
-	rows := snapshot.Iterate(schema.Inodes.Between(t.partition, uint64(max(from, 0)), math.MaxUint64))
+	next = schema.AllCharged
+	rows := snapshot.Iterate(schema.Inodes.Between(t.partition, uint64(max(from, kv.Counter(stored))), math.MaxUint64))
 	for seen := 0; rows.Next(); seen++ {
 		id := inodeOf(rows.Key())
 		if id.Partition() != t.partition {
@@ -74,5 +95,8 @@ func (t *term) findUncharged() (old []paddock.Inode, from, next int64, _ error) 
 			old = append(old, id)
 		}
 	}
-	return old, from, next, rows.Close()
+	if err := rows.Close(); err != nil {
+		return nil, from, false, err
+	}
+	return old, next, false, nil
 }

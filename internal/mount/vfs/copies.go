@@ -180,7 +180,7 @@ func (f *File) takeCopy(ctx context.Context, w Write, inPlace bool, take func() 
 	f.unlocked(func() { err = take() })
 	if f.readers > 0 {
 		f.wroteThrough(w, err == nil && inPlace && !kept && !cleared)
-		if errors.Is(err, syscall.ENOSPC) {
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			f.noteRefused(w.pages())
 		}
 	}

@@ -62,6 +62,9 @@
 - [A rollback was believed after one answer, and for good](bug-a-rollback-was-believed-after-one-answer.md)
 - [A server's health was one bit](bug-health-was-one-bit.md)
 - [`status` said that all was well while background work was stuck](bug-status-said-nothing-of-stuck-work.md)
+- [Quotas lapsed in a sound set while another was down](bug-quotas-lapsed-while-another-set-was-down.md)
+- [Thousands of quotas kept the servers busy for good](bug-thousands-of-quotas-kept-the-servers-busy.md)
+- [After an upgrade, counting stopped for good at much-linked files](bug-counting-stopped-at-much-linked-files.md)
 
 ## Attempts that failed
 
@@ -69,4 +72,3 @@
 
 ## Open
 
-- [Quotas lapse in a sound set while another is down](open-quotas-lapse-while-another-set-is-down.md)
