@@ -68,7 +68,10 @@ func TestThousandsOfQuotasComeToRestAfterARestartAndDelayNoneThatFills(t *testin
 				}
 			})
 		}
-		c.Await("every partition is told", time.Minute, func() bool { time.Sleep(time.Second); return c.rowsIn(schema.QuotaStates) == (quotas+1)*shape.Partitions })
+		c.Await("every partition is told", time.Minute, func() bool {
+			time.Sleep(time.Second)
+			return c.rowsIn(schema.QuotaStates) == (quotas+1)*shape.Partitions
+		})
 		far := (home + 1) % paddock.Partition(shape.Partitions)
 		c.Tamper(far, func(tx kv.Tx) {
 			tx.Delete(schema.QuotaStateKey(far, paddock.MakeInode(home, 1<<30+quotas-1)))
