@@ -118,7 +118,7 @@ func Run(ctx context.Context, cfg Config) error {
 	s.WhileLeading(func(ctx context.Context, p paddock.Partition) { grantor.Lead(ctx, s, p) })
 	assemble(cfg, s, pool, server, grantor, lookout, usage.Start(usage.Config{Store: s, Lookout: lookout, Server: server, Log: cfg.Log, Metrics: cfg.Metrics}))
 	reclaim.Start(reclaim.Config{Store: s, Lookout: lookout, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
-	check.Start(check.Config{Store: s, Pool: pool, Server: server, Log: cfg.Log, Metrics: cfg.Metrics})
+	check.Start(check.Config{Store: s, Pool: pool, Server: server, Jobs: lookout.Jobs, Log: cfg.Log, Metrics: cfg.Metrics})
 	populate.Serve(server, s)
 	upgrade.Serve(server, s)
 	// These are the bulk of a farm's load.

@@ -35,6 +35,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/meta/arena"
+	"github.com/paddockfs/paddock/internal/meta/job"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 )
@@ -52,6 +53,7 @@ type Config struct {
 	Pool    *wire.Pool
 	Server  *wire.Server
 	Log     *slog.Logger
+	Jobs    *job.Board            // may be nil
 	Metrics prometheus.Registerer // may be nil
 }
 

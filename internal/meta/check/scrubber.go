@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/job"
 	"github.com/paddockfs/paddock/internal/store"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -51,7 +51,9 @@ type scrubber struct {
 	pass
 	store   *store.Store
 	log     *slog.Logger
+	board   *job.Board
 	stirred wait.Bell // the settings have changed
+	lanes   *lanes
 
 	files, passes prometheus.Counter
 	findings      *prometheus.CounterVec
@@ -61,7 +63,7 @@ func newScrubber(config Config) *scrubber {
 	metrics := promauto.With(config.Metrics)
 	return &scrubber{
 		pass:  pass{router: config.Store.Router(), partitions: config.Store.Partitions()},
-		store: config.Store, log: config.Log, stirred: wait.NewBell(),
+		store: config.Store, log: config.Log, board: config.Jobs, stirred: wait.NewBell(),
 		files:    metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_scrub_files_total", Help: "Files that the scrubber has checked."}),
 		passes:   metrics.NewCounter(prometheus.CounterOpts{Name: "paddock_scrub_passes_total", Help: "Passes that the scrubber has finished."}),
 		findings: metrics.NewCounterVec(prometheus.CounterOpts{Name: "paddock_scrub_findings_total", Help: "What the scrubber has found."}, []string{"kind", "outcome"}),
@@ -120,6 +122,7 @@ func (s *scrubber) control(ctx context.Context, request *ScrubRequest) (*schema.
 
 // run has a copy of the scrubber to itself, since the last term's may still be returning.
 func (s scrubber) run(term context.Context) {
+	defer s.beginLanes(term)()
 	for began, rest := time.Now(), time.Duration(0); ; {
 		select {
 		case <-time.After(rest):
@@ -129,10 +132,13 @@ func (s scrubber) run(term context.Context) {
 		}
 		var err error
 		if rest, err = s.work(term, began); err != nil {
-			if !paddock.Transient(err) && !errors.Is(err, paddock.ErrOffline) && term.Err() == nil {
-				s.log.Warn("the scrubber is held up", "error", err)
-			}
 			rest = scrubRetryPause
+		}
+		if errors.Is(err, paddock.ErrOffline) {
+			err = nil
+		}
+		if s.lanes.held.Note(err, planLane); rest > 0 {
+			s.lanes.stop()
 		}
 	}
 }
@@ -161,8 +167,8 @@ func (s *scrubber) work(ctx context.Context, termBegan time.Time) (rest time.Dur
 		}
 	}
 	lostBefore := state.Current.LostPieces
-	failure := s.advance(ctx, state)
-	return 0, cmp.Or(s.save(ctx, state, lostBefore), failure)
+	s.advance(ctx, state)
+	return 0, s.save(ctx, state, lostBefore)
 }
 
 // save stores the progress in state, and keeps what an operator has changed meanwhile.
@@ -219,75 +225,32 @@ func (s *scrubber) pace(state *schema.Scrub) (rowsPerSecond float64, shares uint
 }
 
 // advance moves the cursors on for savePause. The arenas come last, when every reverse map has been checked.
-func (s *scrubber) advance(ctx context.Context, state *schema.Scrub) (failure error) {
+func (s *scrubber) advance(ctx context.Context, state *schema.Scrub) {
 	rowsPerSecond, shares := s.pace(state)
 	rows := int(min(max(rowsPerSecond/10, 1), maxScrubRows))
 	model := slice{To: math.MaxUint64, Limit: rows, Share: shares, Turn: state.Passes % shares, FinishCuts: true}
 	interval := time.Duration(float64(rows) / rowsPerSecond * float64(time.Second))
 	due, until := time.Now(), time.Now().Add(savePause)
-	for failure == nil && time.Now().Before(until) {
-		var lanes []int
+	for ctx.Err() == nil && time.Now().Before(until) {
+		var open []int
 		for i, cursor := range state.Cursors[:s.partitions] {
 			if part(cursor.Part) < arenasPart {
-				lanes = append(lanes, i)
+				open = append(open, i)
 			}
 		}
-		if len(lanes) == 0 {
+		if len(open) == 0 {
 			if part(state.Cursors[s.partitions].Part) >= finished {
 				s.finish(state)
-				return nil
+				return
 			}
-			lanes = []int{s.partitions}
+			open = []int{s.partitions}
 		}
-		failure = s.lap(ctx, state, lanes, model, func() {
+		s.lap(ctx, state, open, model, until, func() {
 			wait.Until(ctx, due)
 			due = due.Add(interval)
 		})
 	}
 	wait.Until(ctx, due)
-	return failure
-}
-
-// lap takes one slice in each lane, calling rest before each. A lane that fails stays where it is.
-func (s *scrubber) lap(ctx context.Context, state *schema.Scrub, lanes []int, model slice, rest func()) (failure error) {
-	replies, errs := make([]*sliceReply, len(lanes)), make([]error, len(lanes))
-	var running sync.WaitGroup
-	for i, lane := range lanes {
-		next := model
-		cursor := state.Cursors[lane]
-		next.Part, next.From, next.Offset, next.After = part(cursor.Part), cursor.From, cursor.Offset, cursor.After
-		switch next.Part {
-		case arenasPart:
-			next.Partition, next.Limit = paddock.Partition(next.From%uint64(s.partitions)), max(next.Limit/rowsPerArena, 1)
-		case straysPart:
-		default:
-			next.Partition = paddock.Partition(lane)
-		}
-		rest()
-		running.Go(func() { replies[i], errs[i] = s.examineOne(ctx, &next, scrubPatience) })
-		if next.Part == accountsPart {
-			running.Wait() // a recount is of a whole partition, and the lanes all come to theirs together
-		}
-	}
-	running.Wait()
-	for i, reply := range replies {
-		if errs[i] != nil {
-			failure = errs[i]
-			continue
-		}
-		// An arena's reverse map is examined whole, and so a slice may be longer than was paid for.
-		for range reply.Examined/int64(model.Limit) - 1 {
-			rest()
-		}
-		s.files.Add(float64(reply.Files))
-		s.mendOnline(ctx, reply, &state.Current, s.log, s.tell)
-		if cursor := &state.Cursors[lanes[i]]; reply.Next == math.MaxUint64 {
-			*cursor = schema.ScrubCursor{Part: cursor.Part + 1}
-		} else {
-			cursor.From, cursor.Offset, cursor.After = reply.Next, reply.NextOffset, reply.NextAfter
-		}
-	}
-	return failure
 }
 
 func (s *scrubber) tell(f *Finding, gone bool) {
@@ -301,6 +264,7 @@ func (s *scrubber) tell(f *Finding, gone bool) {
 }
 
 func (s *scrubber) finish(state *schema.Scrub) {
+	s.lanes.forgetOmissions(state.Passes)
 	state.Current.Ended = time.Now().UnixNano()
 	state.Passes, state.Last, state.Current, state.Cursors = state.Passes+1, state.Current, schema.ScrubPass{}, nil
 	s.passes.Inc()
