@@ -109,6 +109,7 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 func (f *openFile) take(r *request, part client.Part, cached bool) error {
 	if cached {
 		part.Exposed = f.record.MayShare(part.Offset, part.Offset+uint64(len(part.Data)))
+		part.Counted = part.Counted && !part.Exposed
 	}
 	w := vfs.Write{Thread: uint32(r.thread()), Offset: part.Offset, Data: part.Data, Appends: part.Append, Cached: cached,
 		Ordered: f.stores && r.fs.inodes.HasStorableMaps(), Copies: part.Call != nil && part.Call.Stepwise, Begun: f.Continues(&part) || f.Err() != nil}

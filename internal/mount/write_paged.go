@@ -58,6 +58,8 @@ func (fs *filesystem) watchPaged(r *request, f *openFile, call proc.Call, part *
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	// The kernel has split a call that would otherwise be one part. If the rest finds no room, it counts the parts before.
+	part.Counted = c.rest.Offset-c.start+c.left <= maxPartBytes
 	if returned := part.Call.Returned; c.left > length {
 		part.Call.Torn = func() bool { return c.copied.Load() || c.replaceable || c.thread.MayHaveDiedInCall() }
 		part.Call.Returned = func() bool {

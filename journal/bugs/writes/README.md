@@ -34,6 +34,7 @@
 - [An arena with too few copies was never noticed](bug-copies-were-not-counted.md)
 - [fsck did not check the counters of epochs and tokens](bug-counters-were-not-checked.md)
 - [An fsync or an unlock succeeded for writes that were lost](bug-fsync-and-unlock-succeeded-for-lost-writes.md)
+- [Full disks took bytes that a write through the pages had counted](bug-full-disks-took-bytes-that-a-paged-write-had-counted.md)
 - [`make fuzz` failed at random](bug-fuzzing-failed-at-random.md)
 - [A piece that had once been given up was excused from every proof](bug-lost-mark-excused-a-found-piece.md)
 - [`make cases` skipped eight cases](bug-make-cases-skipped-eight-cases.md)
