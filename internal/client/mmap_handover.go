@@ -84,6 +84,12 @@ func (l *locker) publish(ctx context.Context, keepsLocks bool) error {
 	return nil
 }
 
+// HasStalledStores reports whether stores to the file's maps wait for room, or for the end of an outage.
+func (h *Handle) HasStalledStores() bool {
+	d := h.file.mappedDraft()
+	return d != nil && d.isStalled()
+}
+
 func (d *draft) isStalled() bool {
 	d.file.mu.Lock()
 	defer d.file.mu.Unlock()

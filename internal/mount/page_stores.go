@@ -36,8 +36,13 @@ func (fs *filesystem) handBack(r *request, f *openFile, syncs bool) {
 	select {
 	case is := <-risky:
 		if !is {
-			f.record.HandBack(r.ctx, syncs)
-			fs.client.AwaitRelease(r.ctx, r.inode)
+			ctx, giveUp := context.WithCancel(r.ctx)
+			defer giveUp()
+			if !syncs && f.HasStalledStores() {
+				giveUp() // the release follows those stores by itself
+			}
+			f.record.HandBack(ctx, syncs)
+			fs.client.AwaitRelease(ctx, r.inode)
 		}
 	case <-time.After(mappersPatience):
 	}

@@ -37,6 +37,7 @@
 - [Calls deadlocked on the top directory's lock](bug-calls-deadlocked-on-the-top-directory.md)
 - [A clean stop lost what had been stored to memory maps](bug-clean-stop-lost-mapped-stores.md)
 - [A report of damage could overwrite the only sound copy](bug-damage-report-chose-the-checksums.md)
+- [Each unlock of a mapped file waited on full disks](bug-each-unlock-waited-on-full-disks.md)
 - [Earlier stores to a map undid later calls](bug-earlier-stores-undid-later-calls.md)
 - [Pages outlasted a direct write, before Linux 6.6](bug-older-kernels-kept-pages-past-a-direct-write.md)
 - [A program's zeros were taken for the kernel's](bug-stored-zeros-were-taken-for-the-kernels.md)
