@@ -128,7 +128,8 @@ func blockDomainProblems(fleet *arena.Status, servers []serverStatus) (problems 
 			"in service and has room, and there are %d. Start or add a block server, undo a drain, or make room.", fleet.Copies, len(writable)))
 	} else if onlyStandIns && len(writable) > 0 {
 		problems = append(problems, "No file can be written: every block server that has room is on a new or old disk, which lacks what its last one held, "+
-			`or has restarted and waits for every partition to have a leader. If their disks were not mounted, stop them and mount those. If disks were mounted over their data, stop them and move the data onto those. If the disks are gone for good, run "paddock fsck --repair".`)
+			`or has restarted and waits for every partition to have a leader. If their disks were not mounted, stop them and mount those. If disks were mounted over their data, stop them and move the data onto those. `+
+			`If copies of their data were put in its place on purpose, accept one with "paddock block drain --undo". If the disks are gone for good, run "paddock fsck --repair".`)
 	}
 	if fleet.HostsShared && !isOnOneLoopbackAddress(servers) {
 		problems = append(problems, fmt.Sprintf("The block servers are on too few hosts to keep %d copies apart, so one host may take every copy of a file with it. "+

@@ -38,7 +38,7 @@ func newBlockDrainCommand() *cobra.Command {
 on. It returns when the server holds nothing that is needed. Interrupting it does not stop the move.`,
 		Example: "  paddock block drain --dir /etc/paddock block3",
 	})
-	order.addVariant(command, schema.Active, "undo", "put the server back in service, and give it its share again")
+	order.addVariant(command, schema.Active, "undo", "put the server back in service, on the disk that it now has, and give it its share again")
 	return command
 }
 

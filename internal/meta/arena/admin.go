@@ -101,6 +101,9 @@ func (t *term) storeState(ctx context.Context, request *SetStateRequest) error {
 				return err
 			}
 		}
+		if m := t.member(request.Name); request.State == schema.Active && m.up && record.StandIn && !m.isBare() {
+			record.File = m.said.File // the operator vouches for a copy of its file
+		}
 		record.Owed = request.State == schema.Active && (record.Owed || record.State != schema.Active)
 		record.State, record.Orders = request.State, record.Orders+1
 		if record.State == schema.Abandoned && t.member(request.Name).up {

@@ -59,7 +59,10 @@ func (p *pass) tidy(m member) error {
 		err = p.changeServer(m.name, func(s *schema.BlockServer) {
 			if now := p.member(m.name); now.said.Boot == m.said.Boot && s.Judged == m.said.Boot {
 				now.noteDisk(s) // while s has the former File
-				s.Boot, s.File, s.Suspect = now.said.Boot, now.said.File, false
+				if now.record = *s; !now.isSwapped() {
+					s.File = now.said.File
+				}
+				s.Boot, s.Suspect = now.said.Boot, false
 			}
 		})
 	}

@@ -220,7 +220,9 @@ func (t *term) probe(ctx context.Context, name string) {
 			if check != nil && said.Boot != m.said.Boot && !check.isJudged {
 				m.uncheckedBoot = said.Boot
 			}
-			m.said, m.upAt = *said, askedAt
+			if m.said, m.upAt = *said, askedAt; said.Boot != before.said.Boot {
+				m.noteRun(before.said)
+			}
 		}
 		m.overdue = looping || !m.up && time.Since(m.upAt) > t.Grace
 		t.notice(before, m, err)

@@ -430,3 +430,52 @@ func TestForceGivesUpNothingOfAServerThatWasUp(t *testing.T) {
 		f.checkEveryCopy()
 	})
 }
+
+// A namedFile is a disk that can be told from its copies.
+type namedFile struct {
+	*memdisk.Disk
+	identity uint64
+}
+
+func (f namedFile) Identity() uint64 { return f.identity }
+
+func TestExactCopiesOfAllDisksTakeNoFileUntilOneIsSure(t *testing.T) {
+	for _, end := range []string{"the originals return", "one original returns", "the operator accepts one"} {
+		t.Run(end, func(t *testing.T) {
+			inFarm(t, 2, 2, func(f *farm) {
+				restartOn := func(identity uint64, names ...string) {
+					disks := map[string]*memdisk.Disk{}
+					for _, name := range names {
+						disks[name] = f.kill(name)
+					}
+					for name, disk := range disks {
+						f.start(name, disk, func(c *block.Config) { c.Disk = namedFile{disk, identity} })
+					}
+					time.Sleep(5 * time.Second)
+					f.awaitHealth()
+				}
+				restartOn(1, "block1", "block2")
+				m := f.mount("mount1")
+				m.fill(2)
+				time.Sleep(5 * time.Second)
+				restartOn(2, "block1", "block2")
+				f.restartMeta()
+				time.Sleep(2 * time.Minute)
+				if _, err := m.tryTake(); err == nil {
+					f.Fatal("an arena was lent on copies alone")
+				}
+				switch end {
+				case "the originals return":
+					restartOn(1, "block1", "block2")
+				case "one original returns":
+					restartOn(1, "block1")
+				default:
+					f.expect(f.setState("block1", schema.Active), nil)
+				}
+				f.within(5*time.Second, "none stands in", func() bool { return !f.server("block1").StandIn && !f.server("block2").StandIn })
+				m.fill(1)
+				f.checkEveryCopy()
+			})
+		})
+	}
+}

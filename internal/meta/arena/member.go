@@ -34,6 +34,8 @@ type member struct {
 	firstToken paddock.Token
 	// uncheckedBoot is a run that may be on a copy of its disk from the last second: see lastwrites.go.
 	uncheckedBoot uint64
+	// swappedBoot is a run that began on a copy of the file that the last one had, and in its place: see standin.go.
+	swappedBoot uint64
 	// debt is what its refill needs: see refill.go.
 	debt debt
 	// filling is how many copies it is being given now.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/block"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 )
@@ -29,12 +30,27 @@ const probation = 24 * time.Hour
 const tallyPause = time.Second
 
 func (m member) standsIn() bool {
-	return m.record.Disk != 0 && !m.hasDiskBack() && (m.record.StandIn || !m.sameDisk() || m.wentBack() || m.isBareCopy() || m.isUnchecked())
+	return m.record.Disk != 0 && !m.hasDiskBack() && (m.record.StandIn || !m.sameDisk() || m.wentBack() || m.isBareCopy() || m.isSwapped() || m.isUnchecked())
 }
 
 // isBareCopy reports whether the server has started on a copy of its file that its disk would hide. No tally shows one that lacks nothing.
-func (m member) isBareCopy() bool {
-	return m.record.File != 0 && m.said.File != m.record.File && m.isBare()
+func (m member) isBareCopy() bool { return m.isOnOtherFile() && m.isBare() }
+
+// isOnOtherFile reports whether the server's file is not the last that was accepted.
+func (m member) isOnOtherFile() bool { return m.record.File != 0 && m.said.File != m.record.File }
+
+// isSwapped reports whether this leader has seen a copy that lacks nothing take the place of the server's file.
+// The original may come back, so the copy is accepted only beside a server that is sure, or on the operator's word.
+func (m member) isSwapped() bool {
+	return m.swappedBoot == m.said.Boot && m.isOnOtherFile() && m.sameDisk() && (!m.record.StandIn || m.record.FormerTally <= m.said.FirstTally)
+}
+
+// noteRun is given the description that the server's present one has replaced. A copy elsewhere has been moved on purpose.
+func (m *member) noteRun(last block.Description) {
+	isInPlace := last.Path == m.said.Path && last.MountPoint == m.said.MountPoint && last.MountRoot == m.said.MountRoot
+	if last.Boot != 0 && isInPlace && (last.File == m.record.File || m.swappedBoot == last.Boot) && !m.wentBack() {
+		m.swappedBoot = m.said.Boot
+	}
 }
 
 // wentBack reports whether the server has started on an older copy of its disk.
@@ -211,9 +227,15 @@ func (p *pass) acceptDisk(m member) error {
 	if !m.awaitsAcceptance() || p.unproved[m.name] || p.missing {
 		return nil
 	}
+	if m.isOnOtherFile() && !slices.ContainsFunc(p.began, func(other member) bool { return other.available() && !other.standsIn() }) {
+		return nil
+	}
+	if slices.ContainsFunc(p.began, member.isOnOtherFile) {
+		p.wantRescan() // for those that have waited for this one
+	}
 	return p.changeServer(m.name, func(s *schema.BlockServer) {
 		if s.Disk == m.said.Disk && s.TallyBoot == m.said.Boot {
-			s.StandIn, s.MountPoint, s.MountRoot = false, m.said.MountPoint, m.said.MountRoot
+			s.StandIn, s.File, s.MountPoint, s.MountRoot = false, m.said.File, m.said.MountPoint, m.said.MountRoot
 		}
 	})
 }

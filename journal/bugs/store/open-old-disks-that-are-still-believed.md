@@ -16,7 +16,7 @@
 
 A snapshot that lacks the last piece of an arena [is now known](../blocks/bug-last-second-snapshots-took-new-files.md). That [holds while a partition is down](../../decisions/first-disks-and-last-seconds.md) too. It also [holds for an arena that was retired within that second](../../decisions/old-disks-each-with-its-end.md).
 
-A copy that lacks nothing [is known on a bare mount point](../blocks/bug-an-exact-copy-on-a-bare-mount-point-was-trusted.md). Anywhere else it cannot be told from a disk that was moved on purpose (`exact-copies-of-block-disks-take-no-only-copies`). One such disk is enough for new files to be placed.
+A copy that lacks nothing [is known on a bare mount point](../blocks/bug-an-exact-copy-on-a-bare-mount-point-was-trusted.md). So is [one that takes the original's place under a running leader](../blocks/bug-exact-copies-in-place-took-the-only-copies.md). Any other cannot be told from a disk that was moved on purpose. One such disk is enough for new files to be placed.
 Those give `EIO` if the right disks then return all together. Nothing is destroyed: the right disks are known to be behind, and every file is there if they return in turn.
 
 These came before the fix:
