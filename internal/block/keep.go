@@ -17,7 +17,7 @@ var Keep = upkeep[KeepRequest, Kept](216, "Keep")
 // A KeepRequest quotes Boot and Kept.Serial from a Description, so one that is held up undoes no later one.
 type KeepRequest struct{ Boot, Serial, Bytes uint64 }
 
-// Kept is the room that only compaction, writes to files with reservations, and copies that the server should already have may take.
+// Kept is the room that only the compaction of its own pieces, writes to files with reservations, and copies that the server should already have may take.
 // It is in memory, so the leader tells each run of the server anew.
 type Kept struct {
 	// Serial counts the Keep calls since the server started, and WantedBytes is from the last.
@@ -52,7 +52,27 @@ func (v *volume) unkeptBytes(reserve uint64) uint64 {
 	return free - min(free, v.keepBytes)
 }
 
-// uncreditedBytes is what a write to reserved bytes can have. It needs the lock.
+// packingBytes of the kept room are left to compaction, which can then regain what small pieces have wasted. A device has its reserve for that.
+const packingBytes = MinFreeBytes + MinFreeBytes/4
+
+// reservableBytes is what a write to reserved bytes can have. It needs the lock.
+func (v *volume) reservableBytes() uint64 {
+	free := v.uncreditedBytes()
+	if v.keepBytes > 0 && v.disk.Sparse() {
+		return free - min(free, packingBytes)
+	}
+	return free
+}
+
+// foreignBytes is what compaction can have for another server's pieces, whose room will not come back here. It needs the lock.
+func (v *volume) foreignBytes() uint64 {
+	if v.keepBytes > 0 {
+		return v.unkeptBytes(v.reserveBytes())
+	}
+	return v.freeBytes(0)
+}
+
+// uncreditedBytes is the free room, kept or not, that is no credit. It needs the lock.
 func (v *volume) uncreditedBytes() uint64 {
 	free := v.unfilledBytes(v.reserveBytes())
 	return free - min(free, v.credits.setAsideBytes)

@@ -37,3 +37,20 @@ func TestAKeepThatWasHeldUpUndoesNoLaterOne(t *testing.T) {
 		r.expect(err, paddock.ErrBusy)
 	})
 }
+
+func TestCompactionBorrowsKeptRoomOnlyWhereItGivesItBack(t *testing.T) {
+	inRack(t, func(r *rack) {
+		holder, stranger, piece := r.fresh("block1"), r.fresh("block2"), rangeAt(0, 100)
+		holder.open(1, 10)
+		_, err := Write.Call(r.Context(), r.mount.To(holder.name), writing(1, 10, piece))
+		r.expect(err, nil)
+		for n, want := range map[*node]error{holder: nil, stranger: syscall.ENOSPC} {
+			opening := n.opening(2, 11)
+			opening.Holder = "meta1"
+			must(n, Open, opening)
+			must(n, Keep, KeepRequest{Boot: opening.Boot, Bytes: diskBytes})
+			_, err := try(n, Pack, PackRequest{Arena: 2, Token: 11, Source: holder.name, Originals: ArenaRanges{1, []Range{piece}}})
+			r.expect(err, want)
+		}
+	})
+}

@@ -45,7 +45,10 @@ func (s *server) pack(ctx context.Context, request *PackRequest) (*Pieces, error
 		}
 		at += uint64(len(place))
 	}
-	_, err = s.write(ctx, &WriteRequest{Arena: request.Arena, Token: request.Token, Offset: request.Offset, Data: packed, Sums: schema.Sums(packed)})
+	write := &WriteRequest{Arena: request.Arena, Token: request.Token, Offset: request.Offset, Data: packed, Sums: schema.Sums(packed)}
+	// Kept room is lent only if the move will give it back here.
+	s.volume.inspect(originals.Arena, func(h *holding) { write.InKeptRoom = slices.ContainsFunc(originals.Ranges, h.held.covers) })
+	_, err = s.write(ctx, write)
 	return reply, err
 }
 

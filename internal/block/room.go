@@ -8,7 +8,7 @@ const (
 	ForWrites Purpose = iota
 	// ForFiles adds the room that is set aside as credit, which files get through whichever mount.
 	ForFiles
-	// ForCompaction adds to ForWrites the part of a device that mounts must leave, and the kept room, since it gives back more than it takes.
+	// ForCompaction adds to ForWrites the part of a device that mounts must leave, and the kept room, which a server lends only to move what it holds itself.
 	ForCompaction
 	// ForCopies is what can be moved to the server, and leave it able to take writes.
 	ForCopies
@@ -36,6 +36,17 @@ func (d *Description) Room(purpose Purpose) uint64 {
 
 // Fits reports whether the server can take so many bytes for the purpose. It is the only test of whether one is full.
 func (d *Description) Fits(purpose Purpose, bytes uint64) bool { return d.Room(purpose) >= bytes }
+
+// Takes reports whether the server has the room to be given an arena for the purpose.
+func (d *Description) Takes(purpose Purpose) bool {
+	if purpose == ForReservations && d.Kept.WantedBytes > 0 && !d.LendsChunks() {
+		return d.Fits(purpose, MinFreeBytes+packingBytes)
+	}
+	return d.Fits(purpose, MinFreeBytes)
+}
+
+// LendsChunks reports whether the server's disk is a device, or is used like one.
+func (d *Description) LendsChunks() bool { return d.GrainBytes > pageBytes }
 
 // Exhaust makes the description say what a refusal for the purpose has shown.
 func (d *Description) Exhaust(purpose Purpose) {

@@ -261,10 +261,12 @@ func (s *server) write(ctx context.Context, request *WriteRequest) (*Credit, err
 		return nil, err
 	}
 	defer s.gate.leave(door)
-	if MayUseReserve(wire.PeerOf(ctx)) {
+	if MayUseReserve(wire.PeerOf(ctx)) && request.InKeptRoom {
 		err = s.volume.append(request.Arena, r, request.Data)
+	} else if MayUseReserve(wire.PeerOf(ctx)) {
+		err = s.volume.appendWithin(s.volume.foreignBytes, request.Arena, r, request.Data, false)
 	} else if request.InKeptRoom {
-		err = s.volume.appendWithin(s.volume.uncreditedBytes, request.Arena, r, request.Data, false)
+		err = s.volume.appendWithin(s.volume.reservableBytes, request.Arena, r, request.Data, false)
 	} else {
 		err = s.volume.appendBesideReserve(request.Arena, r, request.Data, request.OnCredit)
 	}
@@ -339,7 +341,7 @@ func (s *server) open(_ context.Context, request *OpenRequest) (*Credit, error) 
 	if err := s.volume.measureFree(); err != nil {
 		return nil, err
 	}
-	if !s.volume.describe().Fits(request.Purpose, MinFreeBytes) {
+	if !s.volume.describe().Takes(request.Purpose) {
 		return nil, errFull
 	}
 	if err := s.gate.open(request); err != nil || !request.WithCredit {

@@ -61,7 +61,7 @@ had no room, or kept it until the trash expired. The census that frees unlinked 
 [docs/data.md](../../docs/data.md#reservations) lists what it assumes. The one that an ordinary program can break is the page: a piece takes whole pages on a device or a real filesystem,
 so records of 100 bytes with a sync after each spend a reservation forty times too fast, and other files' with it (`cases/blocks/small-synced-writes-fit-their-reservation`).
 To leave compaction 2 MiB of the kept room, and to look for waste every 20 s, did not help: the case failed at the same record, since its 5 MiB of waste lay in an arena with 48 MB of other files, under the eighth that is worth compacting.
-To cure that, a mount would have to write the last partial page again with each record, so that the old one dies.
+It was [cured later](../bugs/blocks/bug-small-synced-writes-used-up-kept-room.md), by packing whatever wastes pages as soon as kept room runs out.
 
 ## Tests
 

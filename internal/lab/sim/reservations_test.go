@@ -288,3 +288,81 @@ func TestAReservationOutlastsTheLossOfAServerIfTheOthersHaveRoom(t *testing.T) {
 		c.writeReserved(a, "cache", reservedBytes, 1<<20)
 	})
 }
+
+func TestManyNodesFillTheirReservationsOnFullDevices(t *testing.T) {
+	const frameBytes = 1100 << 10
+	shape := onSmallDevices(2)
+	shape.Mounts = 14
+	scenario(t, shape, func(c *Cluster, a, _ *Mount) {
+		for _, m := range c.Mounts {
+			c.Must(c.tryAllocate(a, m.Name, 0, 0, frameBytes))
+		}
+		c.fillThrough(a)
+		var writers sync.WaitGroup
+		for _, m := range c.Mounts {
+			writers.Go(func() {
+				f, err := m.Open(m.Name, os.O_WRONLY)
+				if err == nil {
+					err = errors.Join(f.Write(noiseOf(m.Name, frameBytes), 0), f.Close())
+				}
+				if err != nil {
+					c.Errorf("%s: %v", m.Name, err)
+				}
+			})
+		}
+		writers.Wait()
+		for _, m := range c.Mounts {
+			c.expectBytes(a, m.Name, noiseOf(m.Name, frameBytes))
+		}
+	})
+}
+
+func TestSmallSyncedWritesFitTheirReservation(t *testing.T) {
+	const records, recordBytes = 2000, 100
+	scenario(t, onSmallDevices(2), func(c *Cluster, a, b *Mount) {
+		c.Must(c.tryAllocate(a, "log", unix.FALLOC_FL_KEEP_SIZE, 0, records*recordBytes))
+		c.fillThrough(a)
+		f, err := a.Open("log", os.O_WRONLY)
+		c.Must(err)
+		content := noiseOf("log", records*recordBytes)
+		for at := 0; at < len(content); at += recordBytes {
+			c.Must(f.Write(content[at:][:recordBytes], int64(at)))
+			c.Must(f.Sync())
+		}
+		c.Must(f.Close())
+		c.expectBytes(b, "log", content)
+	})
+}
+
+func TestCompactionLeavesKeptRoomWhereItWas(t *testing.T) {
+	const pieces, pieceBytes = 900, 20_500
+	shape := onSmallDevices(3)
+	shape.Mounts = 3
+	scenario(t, shape, func(c *Cluster, a, b *Mount) {
+		for _, m := range c.Mounts { // so that the servers fill evenly
+			c.Must(m.WriteFile(m.Name, []byte("first")))
+			time.Sleep(time.Second)
+		}
+		for _, m := range c.Mounts {
+			f, err := m.Open(m.Name, os.O_WRONLY)
+			c.Must(err)
+			for i := range int64(pieces) {
+				c.Must(errors.Join(f.Write(make([]byte, pieceBytes), i*pieceBytes), f.Sync()))
+			}
+			c.Must(f.Close())
+		}
+		length := uint64(0)
+		for c.tryAllocate(a, "cache", unix.FALLOC_FL_KEEP_SIZE, length, 1<<20) == nil {
+			length += 1 << 20
+		}
+		c.fillThrough(b)
+		c.unmountAll()
+		before := c.blockStatus().UsedBytes
+		time.Sleep(3 * time.Minute)
+		if c.blockStatus().UsedBytes == before {
+			c.Error("nothing was compacted") // which adds a note to each piece
+		}
+		c.remountAll()
+		c.writeReserved(c.Mounts[0], "cache", int(length), 1<<20)
+	})
+}

@@ -3,6 +3,7 @@ package arena_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -272,9 +273,9 @@ func (m *mount) fence() { must(m.farm, api.Fence, api.FenceRequest{Epoch: m.Epoc
 
 func noise(length int) []byte {
 	data := make([]byte, length)
-	for i := range data {
-		data[i] = byte(rand.Uint32())
-	}
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], rand.Uint64())
+	rand.NewChaCha8(seed).Read(data)
 	return data
 }
 

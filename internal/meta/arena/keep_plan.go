@@ -9,8 +9,8 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
-// keptSlackBytes is kept on each server beyond its part. A server with less than a piece takes no arena, a tenure's last
-// chunk on a device is partly empty, and a piece that one copy refuses stays on the others until it is swept up.
+// keptSlackBytes is kept on each server beyond its part, and on a device more (keep_turns.go). A server with less than a piece
+// takes no arena, compaction needs one too, and a piece that one copy refuses stays on the others until it is swept up.
 const keptSlackBytes = 4 * block.MinFreeBytes
 
 // certainBytes returns how much file data fits in the active servers' room, whichever of them each piece goes to.
@@ -24,14 +24,14 @@ func certainBytes(fleet []member, copies int, roomOf func(member) uint64) uint64
 	return max(filled[len(filled)-1], sum(filled)/uint64(copies))
 }
 
-func lessSlack(bytes uint64) uint64 { return bytes - min(bytes, keptSlackBytes) }
+func (m member) lessSlack(bytes uint64) uint64 { return bytes - min(bytes, m.keptSlack()) }
 
 // keepable returns the room in which the server can keep reservations now.
 func (m member) keepable() uint64 {
 	if !m.available() {
 		return 0
 	}
-	return lessSlack(m.said.Room(block.ForReservations))
+	return m.lessSlack(m.said.Room(block.ForReservations))
 }
 
 // isAway reports whether the server is down, and still expected back with its room.
@@ -61,7 +61,7 @@ func whyNotKeep(fleet []member, copies int, bytes uint64) error {
 		if !m.available() {
 			return 0
 		}
-		return lessSlack(m.said.Room(block.ForReservations) + m.said.CreditBytes)
+		return m.lessSlack(m.said.Room(block.ForReservations) + m.said.CreditBytes)
 	}
 	withAbsent := func(m member) uint64 {
 		if m.isAway() && m.unheard() {
@@ -96,12 +96,12 @@ func planKeeping(fleet []member, copies int, totalBytes uint64) keepingPlan {
 	plan := keepingPlan{map[string]uint64{}, certain >= totalBytes}
 	awaitsServer := slices.ContainsFunc(fleet, member.isAway) || slices.ContainsFunc(fleet, member.isRefilling)
 	for _, m := range fleet {
-		most := totalBytes + keptSlackBytes
+		most := totalBytes + m.keptSlack()
 		switch room := m.keepable(); {
 		case totalBytes == 0 || !m.available() || plan.suffices && room == 0:
 		case plan.suffices:
 			part := uint64(math.Ceil(float64(room) * (float64(totalBytes) / float64(certain))))
-			plan.bytes[m.name] = min(part, room, totalBytes) + keptSlackBytes
+			plan.bytes[m.name] = min(part, room, totalBytes) + m.keptSlack()
 		case awaitsServer && m.said.Kept.Serial != 0:
 			plan.bytes[m.name] = min(most, m.said.Kept.WantedBytes-min(m.said.Kept.WantedBytes, m.owedBytes()))
 		default:

@@ -82,7 +82,7 @@ func TestWritersWaitWhileRoomIsKeptInThePlaceOfALateServer(t *testing.T) {
 			}
 			leader.members[m.name] = m
 		}
-		if _, err := leader.findSite(nil, block.ForWrites); !errors.Is(err, test.want) {
+		if _, err := leader.findSite(1, nil, block.ForWrites); !errors.Is(err, test.want) {
 			t.Errorf("%+v: got %v", test, err)
 		}
 	}

@@ -59,7 +59,10 @@ func (t *term) take(ctx context.Context, request *api.TakeArenaRequest) (*api.Ta
 	} else if request.InKeptRoom {
 		purpose = block.ForReservations
 	}
-	site, err := t.findSite(request.Avoid, purpose)
+	site, err := t.findSite(request.Epoch, request.Avoid, purpose)
+	if purpose == block.ForReservations && (errors.Is(err, errAwaitsTurn) || errors.Is(err, syscall.ENOSPC)) {
+		t.recallTurns()
+	}
 	if errors.Is(err, errSetAside) {
 		err = t.whyNoCredit(ctx)
 	}
@@ -168,7 +171,7 @@ func (t *term) lendLoop() {
 			if err != nil {
 				o.err = err
 			}
-			if o.err == nil {
+			if t.noteTurn(o); o.err == nil {
 				t.noteLent(o)
 			} else if o.site.arena != 0 && errors.Is(o.err, paddock.ErrFenced) {
 				t.addSpare(spare{o.site.arena, o.site.names()})

@@ -153,6 +153,7 @@ type term struct {
 	members map[string]*member
 	spares  []spare // the most lately handed on last
 	recent  []Lent  // see recent.go
+	turns   []*turn // see keep_turns.go
 	// hostsShared says that servers on one host count as different domains, for want of hosts.
 	hostsShared bool
 	// settling has the epochs that a goroutine is seeing to, and whether it must look again.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
@@ -65,27 +66,40 @@ type spare struct {
 type site struct {
 	arena   paddock.ArenaID
 	servers []member
+	// turn is set if the tenure is for reserved bytes.
+	turn *turn
 }
 
 // findSite prefers a spare. It uses servers that the writer would avoid, or that have room only for this purpose, only if there are no others.
-func (t *term) findSite(avoid []string, purpose block.Purpose) (site, error) {
+func (t *term) findSite(e paddock.Epoch, avoid []string, purpose block.Purpose) (site, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	avoid = t.withNeighbours(avoid)
 	if err := t.checkKeeping(); err != nil {
 		return site{}, err
 	}
-	arena, servers := t.siteAmong(avoid, taking(block.ForWrites))
+	admits := func(member) bool { return true }
+	if purpose == block.ForReservations {
+		admits = t.inTurn(e)
+	}
+	arena, servers := t.siteAmong(avoid, func(m member) bool { return m.takes(block.ForWrites) && m.takes(purpose) && admits(m) })
 	if len(servers) < t.Copies && purpose != block.ForWrites {
-		arena, servers = t.siteAmong(avoid, taking(purpose))
+		arena, servers = t.siteAmong(avoid, func(m member) bool { return m.takes(purpose) && admits(m) })
 	}
 	if len(servers) < t.Copies {
+		if fit := t.rank(nil, taking(purpose)); len(firstApart(t.Copies, fit)) == t.Copies && slices.ContainsFunc(fit, func(m *member) bool { return !admits(*m) }) {
+			return site{}, errAwaitsTurn
+		}
 		return site{}, t.whyNoSite(purpose)
 	}
 	s := site{arena: arena}
 	for _, m := range servers {
 		m.said.Tenures++
 		s.servers = append(s.servers, *m)
+	}
+	if purpose == block.ForReservations {
+		s.turn = &turn{tenureID: tenureID{epoch: e}, servers: s.names(), since: time.Now()}
+		t.turns = append(t.turns, s.turn)
 	}
 	return s, nil
 }
@@ -136,7 +150,7 @@ func (t *term) whyNoSite(purpose block.Purpose) error {
 	if len(t.choose(t.Copies, nil, returningWith(purpose))) == t.Copies {
 		return fmt.Errorf("a block server that has room is down: %w", paddock.ErrBusy)
 	}
-	if len(t.choose(t.Copies, nil, taking(block.ForFiles))) == t.Copies {
+	if len(t.choose(t.Copies, nil, takingCredit(purpose))) == t.Copies {
 		return errSetAside
 	}
 	if purpose == block.ForWrites && keepsTooMuch(t.fleetLocked(), t.Copies, t.keeper.totalBytes.Load()) {

@@ -16,12 +16,20 @@ const (
 
 // takes reports whether the server can be given an arena for the purpose now.
 func (m member) takes(purpose block.Purpose) bool {
-	return m.available() && m.said.Fits(purpose, block.MinFreeBytes)
+	return m.available() && m.said.Takes(purpose)
 }
 
 // taking returns member.takes as a test.
 func taking(purpose block.Purpose) func(member) bool {
 	return func(m member) bool { return m.takes(purpose) }
+}
+
+// takingCredit returns a test of whether a server would take an arena for the purpose, if its credit were given back.
+func takingCredit(purpose block.Purpose) func(member) bool {
+	return func(m member) bool {
+		m.said.FreeBytes, m.said.CreditBytes = m.said.Room(block.ForFiles), 0
+		return m.takes(purpose)
+	}
 }
 
 // returningWith returns a test of whether a server takes an arena for the purpose, or for all that is known will when it returns.

@@ -184,6 +184,9 @@ func (t *term) endTenure(lent tenure) error {
 	if err == nil && handedOn {
 		t.addSpare(spare{lent.Arena, lent.arena.Listed()})
 	}
+	if err == nil {
+		t.endTurn(lent.tenureID)
+	}
 	return err
 }
 

@@ -114,6 +114,7 @@ func (r *reclaimer) compactOnRequest(term context.Context) {
 	var searching sync.WaitGroup
 	defer searching.Wait()
 	searching.Go(func() { r.searchCrampedServers(term) })
+	searching.Go(func() { r.regainKeptRoom(term) })
 	for term.Err() == nil {
 		if ripe := r.candidates.ripe(term); len(ripe) > 0 {
 			c := &compactor{reclaimer: r}

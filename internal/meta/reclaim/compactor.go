@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -45,7 +46,9 @@ var (
 type compactor struct {
 	*reclaimer
 	// An eager one moves every piece, never rests, and does not wait for a writer to seal what it has published.
-	eager      bool
+	eager bool
+	// byPages has it move the pieces that waste their pages, even from among others that share their chunks.
+	byPages    bool
 	movedBytes atomic.Uint64
 	// isStuck says that no block server takes its writes, so it gives up.
 	isStuck atomic.Bool
@@ -103,6 +106,7 @@ func (c *compactor) runRound(ctx context.Context, name string, arenas []paddock.
 	defer held.Leave(ctx)
 	r := &round{compactor: c, epoch: held.Epoch(), endsAt: time.Now().Add(roundTime), tight: make(chan struct{}, 1)}
 	r.sources.arenas, r.sources.turns = map[string]int{}, map[string]chan struct{}{}
+	r.destinations.idle = map[string][]*destination{}
 	for range c.store.Partitions() {
 		r.relocating = append(r.relocating, make(chan struct{}, 1))
 	}
@@ -131,6 +135,8 @@ type source struct {
 	wanted []block.Range
 	// isShort says that one of its servers is short of room.
 	isShort bool
+	// strangers is set if it may have to borrow kept room, which only its own servers lend. It has the addresses of all the others.
+	strangers []string
 	// hasBegun says that the round has moved some of it. Until then the round's end does not stop it, so every round gets further.
 	hasBegun bool
 }
@@ -146,12 +152,12 @@ func (r *round) empty(ctx context.Context, id paddock.ArenaID) error {
 		return err
 	}
 	s, reach := &source{id: id, wanted: owned[id].Ranges}, r.reach(ctx, l, id)
-	step, grain := reach, uint64(1)
+	step, grain, borrows := reach, uint64(1), false
 	for _, server := range l.Arenas[id].Listed() {
 		if said, err := ask(ctx, r.reclaimer, l, server, block.Describe, &wire.Empty{}); err == nil {
 			s.addrs, grain = append(s.addrs, l.Addrs[server]), max(grain, said.GrainBytes)
 			if s.isShort = s.isShort || said.FreeBytes < max(said.UsedBytes, ampleBytes); said.FreeBytes < block.ArenaBytes {
-				step = stretchBytes
+				step, borrows = stretchBytes, borrows || said.Kept.WantedBytes > 0
 			}
 		}
 	}
@@ -159,7 +165,13 @@ func (r *round) empty(ctx context.Context, id paddock.ArenaID) error {
 		return nil
 	}
 	defer r.sources.prefer(s.addrs)()
-	if !r.eager && !isRemnant(l.Arenas[id], block.TotalLength(s.wanted)) {
+	if borrows {
+		s.strangers = slices.DeleteFunc(slices.Sorted(maps.Values(l.Addrs)), func(addr string) bool { return slices.Contains(s.addrs, addr) })
+	}
+	if r.byPages {
+		grain = schema.AlignToPage(1)
+	}
+	if borrows || !r.eager && !isRemnant(l.Arenas[id], block.TotalLength(s.wanted)) { // what is borrowed must all come back
 		s.wanted = wastefulRuns(s.wanted, grain)
 	}
 	if step < reach {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/block"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/meta/arena"
 	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/wait"
@@ -31,13 +32,18 @@ func (r *reclaimer) searchCrampedServers(term context.Context) {
 }
 
 func (r *reclaimer) searchForWaste(ctx context.Context, l arena.Layout, server string) error {
+	return r.eachWasteful(ctx, l, server, minWasteBytes, func(held block.Listed, record *schema.Arena) { r.candidates.consider(held.Arena, record, held, true) })
+}
+
+// eachWasteful visits the server's copies that take leastBytes more than they hold.
+func (r *reclaimer) eachWasteful(ctx context.Context, l arena.Layout, server string, leastBytes uint64, visit func(block.Listed, *schema.Arena)) error {
 	for request, more := (block.ListRequest{}), true; more; {
 		page, err := ask(ctx, r, l, server, block.List, &request)
 		if err != nil || len(page.Copies) == 0 {
 			return err
 		}
 		request.After, more = page.Copies[len(page.Copies)-1].Arena, page.More
-		wasteful := slices.DeleteFunc(page.Copies, func(held block.Listed) bool { return held.AllocatedBytes < held.LiveBytes+minWasteBytes })
+		wasteful := slices.DeleteFunc(page.Copies, func(held block.Listed) bool { return held.AllocatedBytes < held.LiveBytes+leastBytes })
 		ids := make([]paddock.ArenaID, len(wasteful))
 		for i, held := range wasteful {
 			ids[i] = held.Arena
@@ -47,7 +53,7 @@ func (r *reclaimer) searchForWaste(ctx context.Context, l arena.Layout, server s
 		}
 		for _, held := range wasteful {
 			if record := l.Arenas[held.Arena]; record != nil {
-				r.candidates.consider(held.Arena, record, held, true)
+				visit(held, record)
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -70,23 +71,24 @@ type destination = api.TakeArenaReply
 
 // destinations has the tenures that no move is using. One that is full or has failed is simply left until the round ends.
 type destinations struct {
-	mu   sync.Mutex
-	idle []*destination
+	mu sync.Mutex
+	// idle goes by the servers that were to be kept away from.
+	idle map[string][]*destination
 	// avoid has the servers that have failed in this round.
 	avoid []string
 }
 
-func (r *round) takeDestination(ctx context.Context, bytes uint64) (*destination, error) {
-	d := &r.destinations
+func (r *round) takeDestination(ctx context.Context, s *source, bytes uint64) (*destination, error) {
+	d, kind := &r.destinations, strings.Join(s.strangers, " ")
 	d.mu.Lock()
-	for len(d.idle) > 0 {
-		last := d.idle[len(d.idle)-1]
-		if d.idle = d.idle[:len(d.idle)-1]; last.Start+bytes <= last.End {
+	for idle := d.idle[kind]; len(idle) > 0; idle = d.idle[kind] {
+		last := idle[len(idle)-1]
+		if d.idle[kind] = idle[:len(idle)-1]; last.Start+bytes <= last.End {
 			d.mu.Unlock()
 			return last, nil
 		}
 	}
-	request := &api.TakeArenaRequest{Epoch: r.epoch, Avoid: slices.Clone(d.avoid)}
+	request := &api.TakeArenaRequest{Epoch: r.epoch, Avoid: slices.Concat(d.avoid, s.strangers)}
 	d.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, movePatience)
 	defer cancel()
@@ -97,10 +99,11 @@ func (r *round) takeDestination(ctx context.Context, bytes uint64) (*destination
 	return to, err
 }
 
-func (d *destinations) giveBack(to *destination) {
+func (d *destinations) giveBack(s *source, to *destination) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.idle = append(d.idle, to)
+	kind := strings.Join(s.strangers, " ")
+	d.idle[kind] = append(d.idle[kind], to)
 }
 
 func (d *destinations) blame(addr string) {
@@ -114,7 +117,7 @@ func (d *destinations) blame(addr string) {
 // move takes each piece from the first copy that has it sound. One that is sound nowhere stays, and is the scrubber's business.
 func (r *round) move(ctx context.Context, s *source, p paddock.Partition, pieces []block.Range) error {
 	for i := 0; i < len(s.addrs) && len(pieces) > 0; i++ {
-		moves, err := r.copyPatiently(ctx, s.addrs[i], s.id, pieces)
+		moves, err := r.copyPatiently(ctx, s, s.addrs[i], pieces)
 		if err != nil {
 			return err
 		}
@@ -147,7 +150,7 @@ func (r *round) commit(ctx context.Context, p paddock.Partition, from paddock.Ar
 }
 
 // copyPatiently tries other destinations until one takes the pieces. If none does, it would be the same for every arena.
-func (r *round) copyPatiently(ctx context.Context, addr string, from paddock.ArenaID, pieces []block.Range) ([]move, error) {
+func (r *round) copyPatiently(ctx context.Context, s *source, addr string, pieces []block.Range) ([]move, error) {
 	// A source keeps to its rate. If more waited there, they would time out, and their tries would use up that rate.
 	turn := r.sources.turnAt(addr)
 	turn <- struct{}{}
@@ -155,11 +158,11 @@ func (r *round) copyPatiently(ctx context.Context, addr string, from paddock.Are
 	loads, bytes := loadsOf(pieces)
 	giveUpAt := time.Now().Add(movePatience)
 	for pause := retryPause; ; pause = min(2*pause, time.Second) {
-		to, err := r.takeDestination(ctx, bytes)
+		to, err := r.takeDestination(ctx, s, bytes)
 		if err == nil {
 			var moves []move
-			if moves, err = r.copyTo(ctx, to, addr, from, loads); err == nil {
-				r.destinations.giveBack(to)
+			if moves, err = r.copyTo(ctx, to, addr, s.id, loads); err == nil {
+				r.destinations.giveBack(s, to)
 				return moves, nil
 			}
 		}

@@ -24,7 +24,12 @@
 - [A removed block server took its name back](bug-a-removed-block-server-took-its-name-back.md)
 - [A restart beside a full server gave `ENOSPC`](bug-a-restart-beside-a-full-server-gave-enospc.md)
 - [A surplus copy was never drained](bug-a-surplus-copy-was-never-drained.md)
+- [Compaction moved kept room to where it was of no use](bug-compaction-moved-kept-room-to-one-server.md)
 - [Copies that were rotten in different places failed a read](bug-copies-that-were-rotten-apart-failed-a-read.md)
+- [Exact copies in the place of all disks took the only copies of new files](bug-exact-copies-in-place-took-the-only-copies.md)
+- [Many writers wasted the kept room of devices](bug-many-writers-wasted-the-kept-room-of-devices.md)
+- [One failing slice stopped the scrubber](bug-one-failing-slice-stopped-the-scrubber.md)
+- [Small synced writes used up the kept room](bug-small-synced-writes-used-up-kept-room.md)
 - [For a minute after a restart, `status` counted sound arenas as short of a copy](bug-status-counted-healed-arenas-as-at-risk.md)
 - [The only copy was never rebuilt from a server that kept restarting](bug-a-restarting-server-was-no-source.md)
 - [A rotten record in the log's manifest went unnoticed](bug-a-rotten-manifest-went-unnoticed.md)
