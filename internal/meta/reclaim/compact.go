@@ -56,13 +56,15 @@ type candidates struct {
 	stirred wait.Bell
 	// pinned has the arenas that wait for the end of a backup.
 	pinned sync.Map
+	// tight admits one of the arenas whose servers have little room, whichever compactor has it.
+	tight chan struct{}
 
 	mu   sync.Mutex
 	live map[paddock.ArenaID]uint64
 }
 
 func newCandidates() *candidates {
-	return &candidates{stirred: wait.NewBell(), live: map[paddock.ArenaID]uint64{}}
+	return &candidates{stirred: wait.NewBell(), tight: make(chan struct{}, 1), live: map[paddock.ArenaID]uint64{}}
 }
 
 func (c *candidates) consider(id paddock.ArenaID, record *schema.Arena, held block.Listed, cramped bool) {

@@ -35,6 +35,7 @@ const (
 
 var (
 	errRoundIsOver    = errors.New("the round is over")
+	errNoRoomToMove   = fmt.Errorf("its servers lack the room to pack it: %w", paddock.ErrBusy)
 	errReplicaIsShort = errors.New("a metadata server is down or catching up")
 )
 
@@ -47,8 +48,8 @@ type compactor struct {
 	*reclaimer
 	// An eager one moves every piece, never rests, and does not wait for a writer to seal what it has published.
 	eager bool
-	// byPages has it move the pieces that waste their pages, even from among others that share their chunks.
-	byPages    bool
+	// byChunks has it empty a device's wasteful chunks, even where they adjoin others that are well filled.
+	byChunks   bool
 	movedBytes atomic.Uint64
 	// isStuck says that no block server takes its writes, so it gives up.
 	isStuck atomic.Bool
@@ -59,8 +60,7 @@ type round struct {
 	*compactor
 	epoch  paddock.Epoch
 	endsAt time.Time
-	// tight admits one of the arenas whose servers have little room, and each of relocating one transaction in its partition.
-	tight      chan struct{}
+	// relocating admits one transaction in each partition.
 	relocating []chan struct{}
 	// recorded has the keys of the compactions that it has stored.
 	recorded     sync.Map
@@ -104,7 +104,7 @@ func (c *compactor) runRound(ctx context.Context, name string, arenas []paddock.
 		return nil, err
 	}
 	defer held.Leave(ctx)
-	r := &round{compactor: c, epoch: held.Epoch(), endsAt: time.Now().Add(roundTime), tight: make(chan struct{}, 1)}
+	r := &round{compactor: c, epoch: held.Epoch(), endsAt: time.Now().Add(roundTime)}
 	r.sources.arenas, r.sources.turns = map[string]int{}, map[string]chan struct{}{}
 	r.destinations.idle = map[string][]*destination{}
 	for range c.store.Partitions() {
@@ -135,7 +135,8 @@ type source struct {
 	wanted []block.Range
 	// isShort says that one of its servers is short of room.
 	isShort bool
-	// strangers is set if it may have to borrow kept room, which only its own servers lend. It has the addresses of all the others.
+	// borrows says that it may need kept room, which only its own servers lend. Strangers then has the addresses of all the others.
+	borrows   bool
 	strangers []string
 	// hasBegun says that the round has moved some of it. Until then the round's end does not stop it, so every round gets further.
 	hasBegun bool
@@ -152,12 +153,12 @@ func (r *round) empty(ctx context.Context, id paddock.ArenaID) error {
 		return err
 	}
 	s, reach := &source{id: id, wanted: owned[id].Ranges}, r.reach(ctx, l, id)
-	step, grain, borrows := reach, uint64(1), false
+	step, grain := reach, uint64(1)
 	for _, server := range l.Arenas[id].Listed() {
 		if said, err := ask(ctx, r.reclaimer, l, server, block.Describe, &wire.Empty{}); err == nil {
 			s.addrs, grain = append(s.addrs, l.Addrs[server]), max(grain, said.GrainBytes)
 			if s.isShort = s.isShort || said.FreeBytes < max(said.UsedBytes, ampleBytes); said.FreeBytes < block.ArenaBytes {
-				step, borrows = stretchBytes, borrows || said.Kept.WantedBytes > 0
+				step, s.borrows = stretchBytes, s.borrows || said.Kept.WantedBytes > 0
 			}
 		}
 	}
@@ -165,18 +166,21 @@ func (r *round) empty(ctx context.Context, id paddock.ArenaID) error {
 		return nil
 	}
 	defer r.sources.prefer(s.addrs)()
-	if borrows {
+	if s.borrows {
 		s.strangers = slices.DeleteFunc(slices.Sorted(maps.Values(l.Addrs)), func(addr string) bool { return slices.Contains(s.addrs, addr) })
 	}
-	if r.byPages {
-		grain = schema.AlignToPage(1)
-	}
-	if borrows || !r.eager && !isRemnant(l.Arenas[id], block.TotalLength(s.wanted)) { // what is borrowed must all come back
-		s.wanted = wastefulRuns(s.wanted, grain)
+	if r.byChunks && grain > schema.AlignToPage(1) {
+		s.wanted = wastefulChunks(s.wanted, grain)
+	} else if s.borrows || !r.eager && !isRemnant(l.Arenas[id], block.TotalLength(s.wanted)) { // what is borrowed must all come back
+		s.wanted = wastefulRuns(s.wanted, grain, nil)
 	}
 	if step < reach {
-		r.tight <- struct{}{}
-		defer func() { <-r.tight }()
+		select {
+		case r.candidates.tight <- struct{}{}:
+			defer func() { <-r.candidates.tight }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 		if r.isOver() {
 			return errRoundIsOver
 		}
@@ -191,15 +195,21 @@ func (r *round) empty(ctx context.Context, id paddock.ArenaID) error {
 }
 
 // wastefulRuns returns the owned bytes that are worth moving, on disks that lend room in units of grain. Pieces that share
-// such units form a run, which gives back all its room if it moves, and perhaps none if only some of it does.
-func wastefulRuns(owned []block.Range, grain uint64) (wanted []block.Range) {
+// such units form a run, which gives back all its room if it moves, and perhaps none if only some of it does. Other pieces stay in the units that are pinned.
+func wastefulRuns(owned []block.Range, grain uint64, pinned map[uint64]bool) (wanted []block.Range) {
 	for len(owned) > 0 {
 		n := 1
 		for n < len(owned) && owned[n].From/grain == (owned[n-1].To-1)/grain {
 			n++
 		}
 		run := owned[:n]
-		live, taken := block.TotalLength(run), ((run[n-1].To-1)/grain-run[0].From/grain+1)*grain
+		first, last := run[0].From/grain, (run[n-1].To-1)/grain
+		live, taken := block.TotalLength(run), (last-first+1)*grain
+		for _, end := range slices.Compact([]uint64{first, last}) {
+			if pinned[end] {
+				taken -= grain
+			}
+		}
 		if owned = owned[n:]; taken >= live+live/crampedWasteShare {
 			wanted = append(wanted, run...)
 		}

@@ -61,7 +61,7 @@ func (r *reclaimer) regainKeptRoom(term context.Context) {
 		if len(arenas) == 0 {
 			continue
 		}
-		c := &compactor{reclaimer: r, byPages: true}
+		c := &compactor{reclaimer: r, byChunks: true}
 		if _, err := c.compact(term, "compaction of kept room", arenas); err != nil {
 			clear(tried)
 			r.trouble(term, "regain the room that is kept for reservations", err)
@@ -86,4 +86,23 @@ func (r *reclaimer) mostWasteful(ctx context.Context, l arena.Layout, server str
 		tried[c.packing], ids = true, append(ids, c.arena)
 	}
 	return ids
+}
+
+// wastefulChunks is wastefulRuns for the pieces that have no part in a chunk which is well filled.
+func wastefulChunks(owned []block.Range, chunkBytes uint64) []block.Range {
+	eachChunk := func(r block.Range, visit func(chunk, bytes uint64)) {
+		for c := r.From / chunkBytes; c*chunkBytes < r.To; c++ {
+			visit(c, min(r.To, (c+1)*chunkBytes)-max(r.From, c*chunkBytes))
+		}
+	}
+	live, pinned := map[uint64]uint64{}, map[uint64]bool{}
+	for _, r := range owned {
+		eachChunk(r, func(c, bytes uint64) { live[c] += bytes })
+	}
+	movable := slices.DeleteFunc(slices.Clone(owned), func(r block.Range) (stays bool) {
+		eachChunk(r, func(c, _ uint64) { stays = stays || live[c]+live[c]/crampedWasteShare > chunkBytes })
+		eachChunk(r, func(c, _ uint64) { pinned[c] = pinned[c] || stays })
+		return stays
+	})
+	return wastefulRuns(movable, chunkBytes, pinned)
 }

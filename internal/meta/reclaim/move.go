@@ -19,6 +19,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -159,6 +160,10 @@ func (r *round) copyPatiently(ctx context.Context, s *source, addr string, piece
 	giveUpAt := time.Now().Add(movePatience)
 	for pause := retryPause; ; pause = min(2*pause, time.Second) {
 		to, err := r.takeDestination(ctx, s, bytes)
+		if err == nil && s.borrows && !r.awaitRoom(ctx, s, to, bytes) {
+			r.destinations.giveBack(s, to)
+			return nil, errNoRoomToMove
+		}
 		if err == nil {
 			var moves []move
 			if moves, err = r.copyTo(ctx, to, addr, s.id, loads); err == nil {
@@ -171,6 +176,28 @@ func (r *round) copyPatiently(ctx context.Context, s *source, addr string, piece
 			return nil, err
 		}
 	}
+}
+
+// awaitRoom reports whether every copy of the destination can take the bytes. If only some did, their orphans would hold kept room.
+func (r *round) awaitRoom(ctx context.Context, s *source, to *destination, bytes uint64) bool {
+	lacksRoom := func(addr string) bool {
+		asking, cancel := context.WithTimeout(ctx, roomPatience)
+		defer cancel()
+		said, err := block.Describe.Call(asking, r.pool.To(addr), &wire.Empty{})
+		if err != nil {
+			return false // the move will find that out, and go elsewhere
+		}
+		if slices.Contains(s.strangers, addr) && said.Kept.WantedBytes > 0 {
+			return !said.Fits(block.ForWrites, bytes)
+		}
+		return !said.Fits(block.ForCompaction, bytes)
+	}
+	for giveUpAt := time.Now().Add(roomPatience); slices.ContainsFunc(to.Addrs, lacksRoom); {
+		if time.Now().After(giveUpAt) || !wait.For(ctx, deadPause) {
+			return false
+		}
+	}
+	return true
 }
 
 // A load is the pieces of one block.Pack, and where they begin among those of their move.

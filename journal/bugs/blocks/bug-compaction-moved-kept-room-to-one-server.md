@@ -7,7 +7,8 @@
 **Cause.** Compaction could take kept room on any server, since it gives back more than it takes. But it gives that back on the source's servers.
 
 **Fix.** A server lends kept room only to pack pieces that it holds itself. While it keeps any, it lends others no part of a device's reserve either, since that would come out of the kept room.
-The compactor asks for a destination on the source's own servers when it may have to borrow, and then moves only what wastes room, even in a repack. The same rule guards the room of a refill.
+The compactor asks for a destination on the source's own servers when it may have to borrow, and then moves only what wastes room, even in a repack.
+It first sees that every copy has room, or one server's refusal would leave orphans in the kept room of another. The same rule guards the room of a refill.
 
 **Test.** `block`: `TestCompactionBorrowsKeptRoomOnlyWhereItGivesItBack`. `sim`: `TestCompactionLeavesKeptRoomWhereItWas`. Case: `reserved-bytes-outlast-compaction`.
 
