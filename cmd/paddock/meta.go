@@ -41,6 +41,7 @@ func newMetaCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ctx := command.Context()
+			s.mostBytes = 2 * int64(memory)
 			return s.run(ctx, cluster.RoleMeta, func(self cluster.Server, network wire.Network) error {
 				peers := newPeerFile(s.data)
 				s.network.Addr, s.network.Forgets = self.Addr, s.forgets

@@ -33,6 +33,8 @@ type server struct {
 	addr, listenAddr, data string
 	// revocationsApart is where a metadata server keeps its second copy of the revocations.
 	revocationsApart string
+	// mostBytes is as for tuneServer.
+	mostBytes int64
 }
 
 func (s *server) addFlags(command *cobra.Command, dataHelp string) {
@@ -84,7 +86,7 @@ func (s *server) run(ctx context.Context, role string, work func(cluster.Server,
 	if role == cluster.RoleMeta && !slices.Contains(partners, self.Addr) {
 		partners = append(partners, self.Addr) // it has the roster, even if every founder is gone
 	}
-	tuneServer()
+	tuneServer(s.mostBytes)
 	err = work(self, &boundNetwork{Network: s.network, Detourer: s.network, Listener: listener, serving: sync.OnceFunc(func() {
 		s.learnNotedRevocations()
 		s.log.Info("serving", "addr", self.Addr, "data", s.data)

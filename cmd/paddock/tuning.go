@@ -14,12 +14,18 @@ import (
 // heap, but would also multiply the store's cache, which is on the heap in a static binary.
 var ballast []byte
 
-// tuneServer suits the runtime to a server, unless the environment has its own ideas.
-func tuneServer() {
+const ballastBytes = 192 << 20
+
+// tuneServer suits the runtime to a server, unless the environment has its own ideas. The process is to take no more than mostBytes, unless that is zero.
+func tuneServer(mostBytes int64) {
 	loosenTimers()
 	if os.Getenv("GOGC") == "" {
-		ballast = make([]byte, 192<<20)
+		ballast = make([]byte, ballastBytes)
 		runtime.KeepAlive(ballast)
+	}
+	// A larger heap overshoots by more.
+	if mostBytes > 0 && os.Getenv("GOMEMLIMIT") == "" {
+		go keepHeapWithin(mostBytes - programBytes - mostBytes/32 + int64(len(ballast)))
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		// The store sizes its shards by what it finds at the start.
@@ -54,7 +60,7 @@ func tuneMount(memoryBytes int64) {
 const programBytes = 40 << 20
 
 // keepHeapWithin has the collector work harder as the limit nears. What is in use, such as
-// the inodes that the kernel holds, may outgrow it. The limit then gives way, or the mount would do little but collect.
+// the inodes that the kernel holds, may outgrow it. The limit then gives way, or the process would do little but collect.
 func keepHeapWithin(limitBytes int64) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for inForce := int64(0); ; time.Sleep(time.Second) {

@@ -97,7 +97,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer listener.Close()
 	pool, server := wire.NewPool(cfg.Network), wire.NewServer(cfg.Network)
 	defer pool.Close()
-	grantor := grant.NewGrantor(server, grant.Window(cfg.Lease))
+	grantor := grant.NewGrantor(server, grant.Window(cfg.Lease), cfg.MemoryBytes)
 	lookout := reclaim.NewLookout(grantor, job.NewBoard(server, cfg.Log, cfg.Metrics))
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

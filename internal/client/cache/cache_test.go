@@ -43,7 +43,7 @@ func onFarm(t *testing.T, test func(*farm)) {
 		f := &farm{T: t, net: simnet.New(), depose: func() {}}
 		node := f.net.Node("meta1", paddock.RoleServer)
 		server := wire.NewServer(node)
-		f.grantor = grant.NewGrantor(server, window)
+		f.grantor = grant.NewGrantor(server, window, 0)
 		f.store = storetest.Start(t, 1, func(c *store.Config) { c.Server, c.Gate = server, f })
 		listener, _ := node.Listen("meta1")
 		var serving sync.WaitGroup
@@ -194,7 +194,7 @@ func TestLeaderWithAShorterLeaseWaitsOutTheWindowThatWasGiven(t *testing.T) {
 		c := f.mount("a")
 		defer f.net.Isolate("a")()
 		f.depose()
-		f.grantor = grant.NewGrantor(wire.NewServer(f.net.Node("meta2", paddock.RoleServer)), window/4)
+		f.grantor = grant.NewGrantor(wire.NewServer(f.net.Node("meta2", paddock.RoleServer)), window/4, 0)
 		f.elect()
 		f.replace(c)
 	})

@@ -150,7 +150,7 @@ func (l *ledger) isOwn(k kv.Key) bool {
 
 // lendable should be the last thing asked of a key, since each change to that then takes the lock for a while.
 func (l *ledger) lendable(k kv.Key) bool {
-	if !l.isOwn(k) || l.holdings >= maxHoldings || !l.gate.claim(k, k) {
+	if !l.isOwn(k) || !l.hasRoom() || !l.gate.claim(k, k) {
 		return false
 	}
 	if loan := l.loans[k]; loan != nil {

@@ -31,6 +31,7 @@ func Cacheable(k kv.Key) bool {
 // A Grantor gives out and recalls the grants of the partitions that one server leads. It is the store's Gate.
 type Grantor struct {
 	window time.Duration
+	budget *budget
 
 	// ledgers has a *ledger for each paddock.Partition. One is added only with mu.
 	ledgers sync.Map
@@ -38,9 +39,9 @@ type Grantor struct {
 	opened  chan struct{} // closed, and replaced, when a ledger is added
 }
 
-// NewGrantor returns a grantor whose methods are on the server.
-func NewGrantor(server *wire.Server, window time.Duration) *Grantor {
-	g := &Grantor{window: window, opened: make(chan struct{})}
+// NewGrantor returns a grantor whose methods are on the server, and which keeps to its share of the server's memory.
+func NewGrantor(server *wire.Server, window time.Duration, memoryBytes int64) *Grantor {
+	g := &Grantor{window: window, budget: newBudget(memoryBytes), opened: make(chan struct{})}
 	Poll.Handle(server, func(ctx context.Context, r *PollRequest) (*PollReply, error) {
 		if l, _ := g.ledger(r.Partition); l != nil {
 			return l.poll(ctx, r, nil)
@@ -72,6 +73,9 @@ func NewGrantor(server *wire.Server, window time.Duration) *Grantor {
 // Lead keeps p's grants until ctx ends. Run it for each term of leadership, since no cacheable key changes without it.
 func (g *Grantor) Lead(ctx context.Context, db kv.DB, p paddock.Partition) {
 	l := newLedger(ctx, db, p, g.window)
+	l.budget = g.budget
+	g.budget.ledgers.Add(1)
+	defer l.giveUpBudget()
 	for l.inherit() != nil || l.inheritHoldings() != nil {
 		if !l.pause() {
 			return

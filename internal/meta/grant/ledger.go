@@ -14,8 +14,6 @@ import (
 
 const (
 	tidyPeriod = 500 * time.Millisecond
-	// maxLoans bounds the keys that one partition has granted, and maxHoldings the sum of their holders.
-	maxLoans, maxHoldings = 1 << 18, 1 << 20
 	// marksPerStep bounds the marks that one transaction reads or removes.
 	marksPerStep = 4096
 )
@@ -46,6 +44,9 @@ type ledger struct {
 	restless recentKeys // see distrust
 	churn    recentKeys // see churn.go
 	dirs     holdings
+	// chargedBytes is its part of what the budget has as used.
+	budget       *budget
+	chargedBytes int64
 	// heirlooms counts the watches that were inherited and still stand.
 	heirlooms int
 	// Marks that may be removed: of keys that had no holder when last seen, and of watches that are over.
@@ -69,7 +70,7 @@ type loan struct {
 }
 
 func newLedger(ctx context.Context, db kv.DB, p paddock.Partition, window time.Duration) *ledger {
-	return &ledger{ctx: ctx, db: db, partition: p, window: window, id: uint64(time.Now().UnixNano()), began: time.Now(), awaitsSilent: wait.NewBell(),
+	return &ledger{ctx: ctx, db: db, partition: p, window: window, id: uint64(time.Now().UnixNano()), began: time.Now(), awaitsSilent: wait.NewBell(), budget: newBudget(0),
 		watches: map[WatchID]*watch{}, loans: map[kv.Key]*loan{}, gate: passages{changing: map[kv.Key]int{}}, returned: map[kv.Key]struct{}{}, dirs: newHoldings()}
 }
 
@@ -170,20 +171,4 @@ func (l *ledger) findStaleMarks() (keys []kv.Key, watches []WatchID) {
 	}
 	watches, l.ended = l.ended, nil
 	return keys, watches
-}
-
-// makeRoom recalls some keys at random when there are nearly too many. Those in use are soon fetched again.
-func (l *ledger) makeRoom() {
-	if len(l.loans) < maxLoans-marksPerStep && l.holdings < maxHoldings-marksPerStep {
-		return
-	}
-	recalled := 0
-	for k, loan := range l.loans {
-		for w := range loan.holders {
-			w.recall(k)
-		}
-		if recalled += max(len(loan.holders), 1); recalled >= marksPerStep {
-			return
-		}
-	}
 }
