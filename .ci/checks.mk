@@ -59,7 +59,7 @@ linux-6.1/%: $(call unless_built,build bin/linux-6.1.deb)
 HEAVIEST = internal/lab/sim/sabotage internal/lab/sim internal/client internal/store internal/meta/check
 VIRTUAL_TESTS = $(addprefix race/,$(HEAVIEST) $(filter-out $(HEAVIEST) $(CLUSTERS),$(PACKAGES))) \
 	$(addprefix plain/,$(call packages_with,bubble.Main))
-SIMULATIONS = $(addprefix sim/,features fixed fresh replicas backups rebuilds healing compaction fences holds rollbacks sets margins crossing)
+SIMULATIONS = $(addprefix sim/,features fixed fresh replicas backups rebuilds healing compaction fences holds rollbacks sets margins sickness crossing)
 FUZZERS = $(addprefix fuzz/,$(call functions,Fuzz\w*,$(PACKAGES)))
 VIRTUAL_CHECKS = $(HEAVIEST:%=race/%) fuzz/internal/block/FuzzJournal sim/features sim/fixed sim/fresh plain/internal/lab/sim race/internal/meta/arena \
 	$(FUZZERS) $(SIMULATIONS) model $(VIRTUAL_TESTS)
@@ -82,6 +82,7 @@ SCHEDULES ?= 1000
 SIM_FLAGS = -sim.mix $* -sim.count 250
 sim/compaction: SIM_FLAGS = -sim.mix compaction -sim.seed 1 -sim.count 60
 sim/margins: SIM_FLAGS = -sim.mix margins -sim.seed 1 -sim.count 60
+sim/sickness: SIM_FLAGS = -sim.mix sickness -sim.seed 1 -sim.count 16
 sim/sets: SIM_FLAGS = -sim.mix sets -sim.seed 1 -sim.count 60
 # In this seed three crossing moves miss their deadlines, in about one run of four.
 sim/crossing: SIM_FLAGS = -sim.seed 517647331289716 -sim.count 1 -sim.repeat 20

@@ -147,6 +147,9 @@ func (s *status) describe(w io.Writer, allMounts bool) {
 		if server.Slow != "" {
 			fmt.Fprintf(w, "Note: %s is slow beside the others: %s. Work goes round it where it can.\n", server.Name, server.Slow)
 		}
+		if server.Unsteady {
+			fmt.Fprintf(w, "Note: %s has lately fallen silent again and again. Look for lost packets on its link.\n", server.Name)
+		}
 	}
 	if limit := s.lossLimit(); limit != "" {
 		fmt.Fprintln(w, "Note:", limit)

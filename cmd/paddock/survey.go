@@ -123,6 +123,8 @@ type serverStatus struct {
 	NoteHung bool `json:"note_hung,omitempty"`
 	// Slow says why a server is slow beside the others of its kind, if it is. Only "paddock status" asks.
 	Slow string `json:"slow,omitempty"`
+	// Unsteady is true of a metadata server that keeps falling silent for most of the others.
+	Unsteady bool `json:"unsteady,omitempty"`
 	// Awaits names the witnesses that keep a metadata server's start, or its changes, waiting.
 	Awaits     []string `json:"awaits,omitempty"`
 	standingBy bool
@@ -280,13 +282,14 @@ func (c *console) askMembers(ctx context.Context, s *status) {
 			newest.Members = append(newest.Members, store.MemberStatus{Name: server.Name, Addr: server.Addr})
 		}
 	}
+	unsteady := views.Unsteady()
 	s.GrowthHeldUp = newest.GrowthHeldUp
 	for _, m := range newest.Members {
 		// A partition whose replicas nobody has told of may be on any server.
 		mayHold := func(p partitionStatus) bool { return len(p.Replicas) == 0 || slices.Contains(p.Replicas, m.Name) }
 		drained := m.Draining && !slices.ContainsFunc(s.Partitions, mayHold)
 		server := serverStatus{Name: m.Name, Role: cluster.RoleMeta, Addr: m.Addr, CatchingUp: !m.Lost && !drained, Draining: m.Draining, Lost: m.Lost}
-		server.stranded = slices.Contains(newest.Stranded, m.Name)
+		server.stranded, server.Unsteady = slices.Contains(newest.Stranded, m.Name), slices.Contains(unsteady, m.Name)
 		if view := views[m.Addr]; view != nil {
 			own := ownWord(view, m.Name)
 			server.Up, server.CatchingUp, server.Full, server.NoteHung = true, m.CatchingUp || own.CatchingUp, own.Full, own.NoteHung

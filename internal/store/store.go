@@ -83,7 +83,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		ReplicasGrow: config.ReplicasGrow, Peers: config.Peers, HighWater: config.HighWater, NoteHighWater: config.NoteHighWater, LastWrite: config.LastWrite,
 		Disk: disk.Config{FS: config.FS, Dir: config.Dir, MemoryBytes: config.MemoryBytes, Log: config.Log},
 		Pool: config.Pool, Server: config.Server, Router: s.router, Lead: s.lead, Salvaged: s.salvaged, ShowsChange: config.ShowsChange, MigrateRow: s.migrateRow, Busy: config.Busy,
-		ChunkBytes: config.ChunkBytes, Seed: config.Seed, Log: config.Log, Metrics: config.Metrics, DomainOf: config.DomainOf,
+		ChunkBytes: config.ChunkBytes, Grace: config.Grace, Seed: config.Seed, Log: config.Log, Metrics: config.Metrics, DomainOf: config.DomainOf,
 	})
 	if err != nil {
 		return nil, err

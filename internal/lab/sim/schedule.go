@@ -72,6 +72,8 @@ const (
 	Compaction Mix = "compaction"
 	// Features adds a show, with some of the trash, ACLs, snapshots, a backup and small disks.
 	Features Mix = "features"
+	// Sickness has one metadata server half work, while replicas move. That excuses no error, and little delay.
+	Sickness Mix = "sickness"
 	// Margins stops whatever status calls safe to stop, for as long as there is any.
 	Margins Mix = "margins"
 )
@@ -95,6 +97,8 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 			mix = Backups
 		}
 		t.Logf("{keep:%v ACL:%t backup:%t}", show.keep, show.hasACL, show.hasBackup)
+	case Sickness:
+		shape.makeSickly(random)
 	case Margins:
 		playMargins(t, random, shape)
 		return
@@ -126,6 +130,8 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 			}
 			if mix == Backups || show != nil && show.hasBackup {
 				restore = s.stormWithBackup(random, mix)
+			} else if mix == Sickness {
+				s.sicken(random)
 			} else {
 				s.storm(random, mix)
 			}

@@ -28,7 +28,7 @@ var (
 	giveUp    = flag.Int64("sim.failures", 10, "stop after this many have failed")
 	sought    = flag.String("sim.seek", "", "count towards sim.failures only those whose first complaint matches this")
 	evidence  = flag.String("sim.out", filepath.Join(os.TempDir(), "paddock-sim"), "where a failure leaves its log, history and pictures")
-	mix       = flag.String("sim.mix", string(Anything), "which faults to draw: anything, rebuilds, healing, compaction, replicas, fences, holds, rollbacks, sets, backups, features or margins")
+	mix       = flag.String("sim.mix", string(Anything), "which faults to draw: anything, rebuilds, healing, compaction, replicas, fences, holds, rollbacks, sets, backups, features, margins or sickness")
 	debug     = flag.Bool("sim.debug", false, "log at the debug level")
 	alone     = flag.Bool("sim.alone", false, "run only sim.seed, in this process")
 )

@@ -57,3 +57,24 @@ func TestAHungLeaderGivesWayToASlowServer(t *testing.T) {
 		c.within(c.Shape.Lease, "saving in every partition", func() { c.publishEverywhere(a, "hung") })
 	})
 }
+
+func TestAFollowerThatIsCutFromItsLeaderAloneCatchesUp(t *testing.T) {
+	shape := Usual()
+	shape.Partitions, shape.Grace = 1, 3*time.Second
+	scenario(t, shape, func(c *Cluster, a, _ *Mount) {
+		time.Sleep(5 * time.Second)
+		leader := c.Leader(paddock.Control)
+		follower := c.Metas[slices.IndexFunc(c.Metas, func(m *MetaServer) bool { return m != leader })]
+		defer c.Net.ClosePort(leader.Name, follower.Name)()
+		c.publishSteadily(a, 4*shape.Grace)
+		settled := c.partitions()[0]
+		c.publishSteadily(a, 4*shape.Grace)
+		views := c.views()
+		if now := c.partitions()[0]; now.Term != settled.Term || views[now.Leader].MemberAt(follower.Name).CatchingUp {
+			t.Errorf("the partition was %+v, and its leader now says %+v", settled, *views[now.Leader])
+		}
+		if len(views.Cuts()) != 1 {
+			t.Errorf("status has the cuts %v", views.Cuts())
+		}
+	})
+}

@@ -136,7 +136,7 @@ func (c *conn) Write(data []byte) (int, error) {
 		case p.reader.closed || len(data) == 0:
 			return len(data), nil
 		case p.bytes < windowBytes:
-			p.chunks = append(p.chunks, chunk{bytes.Clone(data), time.Now().Add(c.net().drawDelay(p.from, p.to))})
+			p.chunks = append(p.chunks, chunk{bytes.Clone(data), time.Now().Add(c.net().drawDelay(p.from, p.to) + c.net().drawRetransmissions(p.from, p.to))})
 			p.bytes += len(data)
 			p.reader.news.Ring()
 			return len(data), nil

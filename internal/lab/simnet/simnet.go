@@ -31,6 +31,7 @@ type Net struct {
 	cuts      map[*path]bool
 	closed    map[*path]bool // from a caller to a port
 	delays    map[*path]time.Duration
+	losses    map[*path]float64
 	changed   chan struct{} // closed, and replaced, when a fault begins or ends
 }
 
@@ -53,6 +54,7 @@ func New() *Net {
 		cuts:      map[*path]bool{},
 		closed:    map[*path]bool{},
 		delays:    map[*path]time.Duration{},
+		losses:    map[*path]float64{},
 		changed:   make(chan struct{}),
 	}
 }
@@ -99,6 +101,24 @@ func (n *Net) Isolate(name string) (mend func()) {
 func (n *Net) Delay(from, to string, most time.Duration) (end func()) {
 	delay := &path{from, to}
 	return n.fault(func() { n.delays[delay] = most }, func() { delete(n.delays, delay) })
+}
+
+// Lose loses that share of the packets in one direction. A write is one packet, which is sent again after a timeout that doubles each time.
+func (n *Net) Lose(from, to string, share float64) (end func()) {
+	loss := &path{from, to}
+	return n.fault(func() { n.losses[loss] = share }, func() { delete(n.losses, loss) })
+}
+
+// These bound TCP's timeouts on a local network, for as long as some packets get through.
+const firstRetransmission, lastRetransmission = 200 * time.Millisecond, 1600 * time.Millisecond
+
+func (n *Net) drawRetransmissions(from, to *Node) (took time.Duration) {
+	for loss, share := range n.losses {
+		for timeout := firstRetransmission; loss.covers(from, to) && timeout <= lastRetransmission && n.random.Float64() < share; timeout *= 2 {
+			took += timeout
+		}
+	}
+	return took
 }
 
 // Stall holds what is sent in one direction on the connections that are open now.

@@ -47,6 +47,11 @@ func (t *torture) tool(ctx context.Context, limit time.Duration, report any, arg
 	return command.ProcessState.ExitCode(), err
 }
 
+type serverStatus struct {
+	Name, Slow string
+	Unsteady   bool
+}
+
 // A status is the part of "paddock status" that the torture reads.
 type status struct {
 	Partitions []struct {
@@ -56,7 +61,10 @@ type status struct {
 	}
 	Mounts []struct {
 		Name, State string
+		Epoch       uint64
 	}
+	Servers    []serverStatus
+	Problems   []string
 	CatchingUp []string `json:"catching_up"`
 }
 

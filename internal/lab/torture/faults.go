@@ -32,6 +32,7 @@ func kinds() []kind {
 		{name: "clock", weight: 2, inject: (*fault).jumpClock, lacks: lacksClock},
 		{name: "mid-commit", weight: 3, inject: (*fault).midCommit, lacks: lacksPartitions, driven: true},
 		{name: "slow-disk", weight: 2, inject: (*fault).slowDisk, driven: true},
+		{name: "sick", weight: 1, inject: (*fault).sicken, lacks: lacksFirewall, driven: true, byRequest: true},
 		{name: "power-cut", weight: 2, inject: (*fault).cutPower, driven: true},
 		{name: "failed-sync", weight: 2, inject: (*fault).failSync, driven: true},
 		{name: "full-block", weight: 1, inject: (*fault).fillBlockDisks, driven: true},

@@ -27,13 +27,15 @@ type kind struct {
 	costly bool
 	// driven says that it needs the servers' disks to be on drives.
 	driven bool
+	// byRequest says that it is drawn only if it is named.
+	byRequest bool
 }
 
 // chooseKinds returns the kinds to draw from.
 func (t *torture) chooseKinds() (chosen []kind, err error) {
 	for _, k := range kinds() {
 		switch {
-		case len(t.Faults) > 0 && !slices.Contains(t.Faults, k.name):
+		case (len(t.Faults) > 0 || k.byRequest) && !slices.Contains(t.Faults, k.name):
 		case k.lacks != nil && k.lacks(t) != "":
 			t.omit(k.name + " needs " + k.lacks(t))
 		default:

@@ -99,6 +99,8 @@ type torture struct {
 	deck          deck
 	// draining is held for a role while one of its servers is being drained.
 	draining map[string]*sync.Mutex
+	// sickening is held while a server is sick.
+	sickening sync.Mutex
 	// These say when ENOSPC, and a bad copy, are to be expected.
 	fullDisks, rotten spells
 	storming          spells

@@ -39,3 +39,28 @@ func TestANoticeComesBackOverItsSendersConnectionWhileThatLasts(t *testing.T) {
 		}
 	})
 }
+
+func TestAPeerThatCannotBeCalledDoesNotPassForAnsweringByWhatItSends(t *testing.T) {
+	inRig(t, func(t *testing.T, r *rig) {
+		backs := make(chan *wire.Back, 1)
+		other.Handle(r.server, func(ctx context.Context, _ *blob) (*blob, error) { backs <- wire.BackOf(ctx); return nil, nil })
+		pool := wire.NewPool(r.net.Node("peer", paddock.RoleServer))
+		defer pool.Close()
+		client := pool.To("server")
+		for !other.Notify(client, &blob{}) {
+			time.Sleep(time.Millisecond)
+		}
+		back, open := <-backs, r.net.ClosePort("peer", "server")
+		for client.Answers() {
+			time.Sleep(50 * time.Millisecond)
+		}
+		other.NotifyBack(back, &blob{})
+		if time.Sleep(600 * time.Millisecond); client.Answers() {
+			t.Error("a frame from behind a closed port was taken for an answer")
+		}
+		open()
+		if time.Sleep(100 * time.Millisecond); !client.Answers() {
+			t.Error("it does not answer once its port is open")
+		}
+	})
+}

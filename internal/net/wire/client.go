@@ -58,7 +58,7 @@ type connection struct {
 	number  uint32
 	waiting map[uint32]waiter // nil once the link has closed
 	watched bool
-	// silent says that a ping has gone unanswered for a pingInterval.
+	// silent says that a ping has gone unanswered for a pingInterval. Only a pong ends that, since a late reply does not show that calls still arrive.
 	silent atomic.Bool
 }
 
@@ -284,6 +284,7 @@ func (c *Client) readLoop(conn *connection) error {
 		a := answer{body: body}
 		switch h.kind {
 		case kindPong:
+			conn.silent.Store(false)
 			continue
 		case kindNotice:
 			c.hear(conn.link, h, body)
@@ -321,12 +322,13 @@ func (conn *connection) watch() {
 		}
 		if !conn.link.heard.Swap(false) {
 			quiet++
-			conn.silent.Store(quiet > 1)
+			if quiet > 1 {
+				conn.silent.Store(true)
+			}
 			conn.link.post(header{kind: kindPing}, &Empty{})
 			continue
 		}
 		quiet = 0
-		conn.silent.Store(false)
 		conn.mu.Lock()
 		idle := len(conn.waiting) == 0
 		conn.watched = !idle

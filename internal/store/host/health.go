@@ -155,3 +155,28 @@ func (n *node) heardLeaders() (ids []uint16) {
 	}
 	return ids
 }
+
+func (n *node) unheard() (ids []uint16) {
+	for id, peer := range *n.peers.Load() {
+		if peer != nil && !peer.up {
+			ids = append(ids, uint16(id))
+		}
+	}
+	return ids
+}
+
+// reach counts those of the servers that the first hears and is heard by, as far as their reports have come here.
+func (n *node) reach(from roster.ServerID, servers []roster.ServerID) (count int) {
+	misses := func(a, b roster.ServerID) bool {
+		if a == n.self {
+			return !n.isUp(b)
+		}
+		return n.isUp(a) && slices.Contains(n.peer(a).report.Unheard, uint16(b))
+	}
+	for _, other := range servers {
+		if !misses(from, other) && !misses(other, from) {
+			count++
+		}
+	}
+	return count
+}

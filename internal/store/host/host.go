@@ -90,6 +90,8 @@ type Config struct {
 	Busy func(paddock.Partition) bool
 	// ChunkBytes is how much of a snapshot goes in one call.
 	ChunkBytes int
+	// Grace is as in store.Config.
+	Grace time.Duration
 
 	Seed    uint64
 	Log     *slog.Logger

@@ -57,6 +57,22 @@ func (v Views) Cuts() (cuts []Cut) {
 	}
 }
 
+// Unsteady names the servers that answer, and that come and go for most of the others.
+func (v Views) Unsteady() (names []string) {
+	for _, addr := range slices.Sorted(maps.Keys(v)) {
+		complaints := 0
+		for _, view := range v {
+			if view.MemberAt(addr).Unsteady {
+				complaints++
+			}
+		}
+		if 2*complaints >= max(len(v), 2) {
+			names = append(names, v[addr].MemberAt(addr).Name)
+		}
+	}
+	return names
+}
+
 // WorstPeers returns the fewest seats that the server may have for other metadata servers, and gives them to those that do not answer.
 func (v Views) WorstPeers(addr string) (peers []string) {
 	for _, m := range v[addr].Members {

@@ -108,6 +108,8 @@ type report struct {
 	HeardLeaders []uint16
 	// Level is the program's, or zero for level 1.
 	Level int
+	// Unheard has the servers that it does not hear.
+	Unheard []uint16
 }
 
 // A claim says that a replica leads its partition.

@@ -1897,8 +1897,8 @@ func (z *question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint64(o, z.RosterVersion)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
 	for za0001 := range z.Held {
@@ -1938,6 +1938,10 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint16(o, z.HeardLeaders[za0005])
 	}
 	o = msgp.AppendInt(o, z.Level)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unheard)))
+	for za0006 := range z.Unheard {
+		o = msgp.AppendUint16(o, z.Unheard[za0006])
+	}
 	return
 }
 
@@ -2163,6 +2167,31 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unheard")
+			return
+		}
+		if zb0007 > z2c18a699limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unheard) >= int(zb0007) {
+			z.Unheard = (z.Unheard)[:zb0007]
+		} else {
+			z.Unheard = make([]uint16, zb0007)
+		}
+		for za0006 := range z.Unheard {
+			z.Unheard[za0006], bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unheard", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2185,7 +2214,7 @@ func (z *report) Msgsize() (s int) {
 	for za0003 := range z.Ends {
 		s += z.Ends[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Int64Size)) + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.HeardLeaders) * (msgp.Uint16Size)) + msgp.IntSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Int64Size)) + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.HeardLeaders) * (msgp.Uint16Size)) + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unheard) * (msgp.Uint16Size))
 	return
 }
 

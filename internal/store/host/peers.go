@@ -22,6 +22,8 @@ const (
 	// relapse lengthens it, so one that flaps is soon left alone.
 	minProbation = 2 * second
 	maxProbation = 300 * second
+	// A server is unsteady if it has fallen silent three times in unsteadyWithin.
+	unsteadyWithin = 30 * second
 )
 
 // A peer is another metadata server.
@@ -44,6 +46,8 @@ type peer struct {
 	// deafSince is when it was last down, or said that it heard anybody.
 	deafSince      tick
 	up, isCallable bool
+	// droppedAt has the last times that it fell silent, oldest first.
+	droppedAt [3]tick
 	// reached is the last mark that it has shown, of those that this server has not lost.
 	reached witness.Mark
 	// forked means that it has, or may have, seen another history of a third server than this one has.
@@ -86,6 +90,9 @@ func (p *peer) judge(now, patience tick) {
 	if now-p.heardBackAt > patience/2 || !p.isCallable {
 		p.back.Store(nil)
 	}
+	if p.up && now-p.heardAt >= patience {
+		p.droppedAt[copy(p.droppedAt[:], p.droppedAt[1:])] = now
+	}
 	if p.up = now-p.heardAt < patience; !p.up || p.report.Hears > 0 {
 		p.deafSince = now
 	}
@@ -98,6 +105,10 @@ func (p *peer) judge(now, patience tick) {
 		}
 		p.wellSince, p.probation = 0, min(4*p.probation, maxProbation)
 	}
+}
+
+func (p *peer) isUnsteady(now tick) bool {
+	return p.droppedAt[0] != 0 && now-p.droppedAt[0] < unsteadyWithin
 }
 
 func (p *peer) isTrusted(now tick) bool { return p.wellSince != 0 && now-p.wellSince >= p.probation }
@@ -237,7 +248,7 @@ func (n *node) sendEnvelope(to *peer, news *report) {
 }
 
 func (n *node) report() *report {
-	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, HeardLeaders: n.heardLeaders(), Level: paddock.Level}
+	r := &report{RosterVersion: n.roster.Version, Full: n.full.Load(), Hears: n.hears, HeardLeaders: n.heardLeaders(), Level: paddock.Level, Unheard: n.unheard()}
 	own := n.ailment()
 	r.Ailment, r.Unwell, r.Hung = uint8(own), own != sound, own == hung
 	r.WantsAttestations, r.WantedPatience = n.now < n.askUntil, n.wantedPatience.Load()

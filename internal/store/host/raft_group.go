@@ -62,6 +62,8 @@ type group struct {
 	deferredAt tick
 	// unwellTicks counts how long the server has been unwell while this term waits to begin.
 	unwellTicks tick
+	// outreachedAt is when another voter began to be in touch with more of the replicas than this leader, or zero.
+	outreachedAt tick
 
 	stopped     bool
 	stopApplier context.CancelFunc
@@ -324,7 +326,7 @@ func (g *group) beginTerm() {
 }
 
 func (g *group) endTerm() {
-	g.deferredAt, g.unwellTicks = 0, 0
+	g.deferredAt, g.unwellTicks, g.outreachedAt = 0, 0, 0
 	if g.term != nil {
 		g.slot.term.Store(nil)
 		g.term.end()

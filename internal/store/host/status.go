@@ -56,6 +56,8 @@ type MemberStatus struct {
 	NoteHung bool
 	// Deaf means that it is heard, and hears no other server.
 	Deaf bool
+	// Unsteady means that it has lately fallen silent again and again.
+	Unsteady bool
 }
 
 // Works reports whether the server can keep a replica.
@@ -112,6 +114,7 @@ func (n *node) status() *Status {
 			m.Deaf = n.now-peer.deafSince > max(second, n.patience)
 		}
 		if peer := n.peer(id); peer != nil && len(peer.report.Sizes) > 0 { // its last word, even if it is down
+			m.Unsteady = peer.isUnsteady(n.now)
 			status.noteSpace(m.Name, peer.report.SpareBytes, peer.report.Sizes)
 		}
 		if !server.Removed {

@@ -15,9 +15,9 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *MemberStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 14
 	// string "Name"
-	o = append(o, 0x8d, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
+	o = append(o, 0x8e, 0xa4, 0x4e, 0x61, 0x6d, 0x65)
 	o = msgp.AppendString(o, z.Name)
 	// string "Addr"
 	o = append(o, 0xa4, 0x41, 0x64, 0x64, 0x72)
@@ -58,6 +58,9 @@ func (z *MemberStatus) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Deaf"
 	o = append(o, 0xa4, 0x44, 0x65, 0x61, 0x66)
 	o = msgp.AppendBool(o, z.Deaf)
+	// string "Unsteady"
+	o = append(o, 0xa8, 0x55, 0x6e, 0x73, 0x74, 0x65, 0x61, 0x64, 0x79)
+	o = msgp.AppendBool(o, z.Unsteady)
 	return
 }
 
@@ -174,6 +177,12 @@ func (z *MemberStatus) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Deaf")
 				return
 			}
+		case "Unsteady":
+			z.Unsteady, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsteady")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -192,7 +201,7 @@ func (z *MemberStatus) Msgsize() (s int) {
 	for za0001 := range z.Awaits {
 		s += msgp.StringPrefixSize + len(z.Awaits[za0001])
 	}
-	s += 11 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize
+	s += 11 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 5 + msgp.BoolSize + 9 + msgp.BoolSize + 5 + msgp.BoolSize + 9 + msgp.BoolSize
 	return
 }
 

@@ -30,7 +30,7 @@ func (g *group) steer() {
 		return
 	}
 	fit := g.fitness()
-	if !g.enlist() && !g.settleLearners(fit) && !g.dismiss(fit) {
+	if !g.goRoundCut(fit) && !g.enlist() && !g.settleLearners(fit) && !g.dismiss(fit) {
 		g.considerBalance(fit)
 	}
 }
@@ -139,10 +139,35 @@ func (g *group) yieldLead() bool {
 	return to != 0
 }
 
+// goRoundCut reports whether the lead is being handed to a server that is in touch with more of the replicas. One that is cut from its
+// leader alone would otherwise stay behind for good, and never be rebuilt. It waits as long as for a dead one, so a flapping link moves nothing.
+func (g *group) goRoundCut(fit func(uint64) bool) bool {
+	n, place := g.node, g.node.roster.Placement[g.partition]
+	var to roster.ServerID
+	if most := n.reach(n.self, place); most < len(place) {
+		for _, c := range g.candidates(fit) {
+			if reach := n.reach(c.server, place); reach > most && c.ailment <= missesFollower && n.peer(c.server).report.Level >= 2 {
+				to, most = c.server, reach
+			}
+		}
+	}
+	switch {
+	case to == 0:
+		g.outreachedAt = 0
+	case g.outreachedAt == 0:
+		g.outreachedAt = n.now
+	case n.now-g.outreachedAt > tick(n.Grace/tickInterval):
+		g.handOver(to)
+		return true
+	}
+	return false
+}
+
 // considerBalance gives the lead to a server that would do better, once that is to be trusted.
 func (g *group) considerBalance(fit func(uint64) bool) {
+	n, place := g.node, g.node.roster.Placement[g.partition]
 	for _, c := range g.candidates(fit) {
-		if c.isTrusted && g.node.isBetterLedBy(g.partition, c.server) && g.isGoodTimeToBalance() {
+		if c.isTrusted && n.isBetterLedBy(g.partition, c.server) && n.reach(c.server, place) >= n.reach(n.self, place) && g.isGoodTimeToBalance() {
 			g.handOver(c.server)
 			return
 		}

@@ -10,6 +10,9 @@
 - [A late server made a majority for a leader that had gone back](bug-a-late-server-made-a-majority-for-a-leader-that-went-back.md)
 - [`safe_to_stop` forgot the witnesses](bug-safe-to-stop-forgot-the-witnesses.md)
 - [Replicas were placed with no regard to room](bug-replicas-were-placed-with-no-regard-to-room.md)
+- [A late reply kept a server with a closed port in office](bug-a-late-reply-passed-for-an-open-port.md)
+- [A replica that was cut from its leader stayed behind for good](bug-a-replica-cut-from-its-leader-stayed-behind.md)
+- [A metadata server took six times its `--memory`](bug-a-server-took-six-times-its-memory.md)
 - [A full leader kept its lead](bug-a-full-leader-kept-its-lead.md)
 - [A mount believed servers that had gone back](bug-a-mount-believed-servers-that-had-gone-back.md)
 - [A quick start on an empty directory made the real disk old](bug-a-quick-empty-start-made-the-real-disk-old.md)

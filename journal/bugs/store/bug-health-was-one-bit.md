@@ -19,4 +19,4 @@ We had left that out, and a second tester showed the stall with `cut-between-two
 
 **Cost.** About one ping a second for each pair of servers.
 
-**Tests.** `TestALeaderGivesWayOnlyToOneThatIsBetterOff`, `TestAServerThatNobodyCanCallGivesWay`, `TestAFollowerThatComesAndGoesUnseatsNobody` and `TestAHungLeaderGivesWayToASlowServer`. The seeded schedules and the torture do not have these faults yet.
+**Tests.** `TestALeaderGivesWayOnlyToOneThatIsBetterOff`, `TestAServerThatNobodyCanCallGivesWay`, `TestAFollowerThatComesAndGoesUnseatsNobody` and `TestAHungLeaderGivesWayToASlowServer`. The simulation's mix `sickness` and the torture's fault `sick` have these faults too.

@@ -5,8 +5,10 @@ package sabotage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -91,26 +93,31 @@ func TestSimulationMissesEachSafeguard(t *testing.T) {
 	}
 }
 
-func expectInSchedules(t *testing.T, complaint, sim string) {
-	expectFailure(t, complaint, sim, "-test.run=Seeded", "-sim.count=2000", "-sim.jobs=4", "-sim.seek="+complaint, "-sim.failures=1", "-sim.out="+t.TempDir())
+func expectInSchedules(t *testing.T, complaint, sim string, flags ...string) {
+	usual := []string{"-test.run=Seeded", "-sim.count=2000", "-sim.jobs=4", "-sim.seek=" + complaint, "-sim.failures=1", "-sim.out=" + t.TempDir()}
+	expectFailure(t, complaint, sim, append(usual, flags...)...)
 }
 
 // buildWith builds the tests of a package beneath internal/.
-func buildWith(t *testing.T, pkg string, p patch) (binary string) {
-	original, err := filepath.Abs(filepath.Join("../../..", p.file))
-	if err != nil {
-		t.Fatal(err)
+func buildWith(t *testing.T, pkg string, patches ...patch) (binary string) {
+	dir, replaced := t.TempDir(), map[string]string{}
+	for i, p := range patches {
+		original, err := filepath.Abs(filepath.Join("../../..", p.file))
+		if err != nil {
+			t.Fatal(err)
+		}
+		source, err := os.ReadFile(cmp.Or(replaced[original], original))
+		if n := bytes.Count(source, []byte(p.old)); err != nil || n != 1 {
+			t.Fatalf("the patch no longer applies: %s has %q %d times (%v)", p.file, p.old, n, err)
+		}
+		replaced[original] = filepath.Join(dir, fmt.Sprintf("patched%d.go", i))
+		if err := os.WriteFile(replaced[original], bytes.Replace(source, []byte(p.old), []byte(p.new), 1), 0o644); err != nil {
+			t.Fatal(err)
+		}
 	}
-	source, err := os.ReadFile(original)
-	if n := bytes.Count(source, []byte(p.old)); err != nil || n != 1 {
-		t.Fatalf("the patch no longer applies: %s has %q %d times (%v)", p.file, p.old, n, err)
-	}
-	dir := t.TempDir()
-	patched, overlay, binary := filepath.Join(dir, "patched.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "sim.test")
-	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{original: patched}})
-	if err := errors.Join(err,
-		os.WriteFile(patched, bytes.Replace(source, []byte(p.old), []byte(p.new), 1), 0o644),
-		os.WriteFile(overlay, replacements, 0o644)); err != nil {
+	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "sim.test")
+	replacements, err := json.Marshal(map[string]any{"Replace": replaced})
+	if err := errors.Join(err, os.WriteFile(overlay, replacements, 0o644)); err != nil {
 		t.Fatal(err)
 	}
 	if output, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", overlay, "-o", binary, filepath.Join("../../..", pkg)).CombinedOutput(); err != nil {
