@@ -397,7 +397,7 @@ func (c *console) diagnose(s *status, leaderErr error) {
 		case server.NoteHung:
 			report("The storage of %s's note in joined/ hangs or fails, so it confirms nothing. Mend that storage.", server.Name)
 		case server.Full:
-			report("%s is nearly out of disk. Give it more room, or delete files.", server.Name)
+			report("%s is nearly out of disk. Give it more room, or delete snapshots and then files.", server.Name)
 		case len(server.Awaits) > 0:
 			report("%s waits for its witnesses %s. Start them or, if they are gone for good, see \"paddock meta vouch --help\".", server.Name, english.OxfordWordSeries(server.Awaits, "and"))
 		case server.standingBy:
