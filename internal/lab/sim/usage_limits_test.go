@@ -265,3 +265,20 @@ func TestFilesOfAnEarlierFormatAreCountedHoweverLargeTheirRecords(t *testing.T) 
 		c.expectTotal(".", schema.Usage{Files: files})
 	})
 }
+
+// Only du hurries the totals. The leaders hear of an amount from another partition when it is prepared, and must wait until it is there.
+func TestTotalsAndFreeingEndByThemselvesThoughCommitsAreSlow(t *testing.T) {
+	shape := Usual()
+	shape.SyncTime = 150 * time.Millisecond
+	Run(t, shape, func(c *Cluster) {
+		m, dir := c.Mounts[0], "."
+		for range 8 {
+			dir = path.Join(dir, "d")
+			c.mkdirs(dir)
+		}
+		c.Must(m.WriteFile(dir+"/frame", []byte("frame")))
+		c.Must(m.Rename(dir+"/frame", "frame", 0))
+		c.Must(m.RemoveAll("."))
+		c.Await("no work is left", time.Minute, func() bool { return c.rowsIn(schema.PendingUsage)+c.rowsIn(schema.UnlinkedInodes) == 0 })
+	})
+}

@@ -104,11 +104,12 @@ type backlog struct {
 	board   *job.Board
 	rows    kv.Range
 	stirred wait.Bell
+	// undecided has the ranges whose prepared changes are being waited for.
+	undecided sync.Map
 
 	// Only the taker uses these.
-	unscanned          kv.Range // what is left of the scan under way
-	scannedAt          time.Time
-	hasAwaitedPrepared bool
+	unscanned kv.Range // what is left of the scan under way
+	scannedAt time.Time
 	// job is nil until begin.
 	job *job.Job[kv.Key]
 
@@ -185,16 +186,19 @@ func (b *backlog) takeApart(ctx context.Context) (heard, scanned []kv.Key, scann
 		b.unscanned, b.unheard, b.scannedAt = b.rows, false, time.Now()
 	}
 	b.mu.Unlock()
+	heard = slices.Sorted(maps.Keys(taken))
+	for _, k := range b.store.Undecided(b.rows.From.Partition(), heard) {
+		b.afterDecision(ctx, kv.Only(k), func() { b.add(k) })
+	}
 	if b.unscanned.From != "" {
 		scanned = b.scan(ctx)
 	}
-	return slices.Sorted(maps.Keys(taken)), scanned, b.unscanned.From != ""
+	return heard, scanned, b.unscanned.From != ""
 }
 
 // scan moves the scan on by a page. After a failure it stays where it was.
 func (b *backlog) scan(ctx context.Context) (keys []kv.Key) {
-	if !b.hasAwaitedPrepared {
-		b.hasAwaitedPrepared = true
+	if b.unscanned == b.rows {
 		b.awaitPrepared(ctx)
 	}
 	snapshot, err := b.store.SnapshotNow(ctx, b.rows.From.Partition())
@@ -218,30 +222,31 @@ func (b *backlog) scan(ctx context.Context) (keys []kv.Key) {
 	return keys
 }
 
-// awaitPrepared is for the changes that were prepared before the term began, which the Lookout never hears of.
-// An absent partition may have to decide one. The table is then scanned without it, and again afterwards.
+// awaitPrepared comes before a scan. If an absent partition has yet to decide a change, the table is scanned without it, and again afterwards.
 func (b *backlog) awaitPrepared(term context.Context) {
-	decided, isLate := make(chan struct{}), make(chan struct{})
-	go func() {
-		for term.Err() == nil {
-			if snapshot, err := b.store.SnapshotOf(term, b.rows.From.Partition(), b.rows); err == nil {
-				snapshot.Close()
-				break
+	if _, isAwaited := b.undecided.Load(b.rows); !isAwaited {
+		ctx, cancel := context.WithTimeout(term, preparedPatience)
+		defer cancel()
+		if b.store.AwaitDecided(ctx, b.rows) == nil {
+			return
+		}
+	}
+	b.afterDecision(term, b.rows, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.unheard = true
+		b.stirred.Ring()
+	})
+}
+
+// afterDecision lets a taker read without waiting for prepared changes. The Lookout hears of those as they are prepared, and not as they are committed.
+func (b *backlog) afterDecision(term context.Context, r kv.Range, then func()) {
+	if _, isAwaited := b.undecided.LoadOrStore(r, nil); !isAwaited {
+		go func() {
+			for b.store.AwaitDecided(term, r) != nil && wait.For(term, preparedPatience) {
 			}
-			wait.For(term, preparedPatience)
-		}
-		select {
-		case decided <- struct{}{}:
-		case <-isLate:
-			b.mu.Lock()
-			defer b.mu.Unlock()
-			b.unheard = true
-			b.stirred.Ring()
-		}
-	}()
-	select {
-	case <-decided:
-	case <-time.After(preparedPatience):
-		close(isLate)
+			b.undecided.Delete(r)
+			then()
+		}()
 	}
 }

@@ -128,7 +128,7 @@ func closeThrough(tx kv.Tx, p paddock.Partition, through, now int64) {
 }
 
 func (r *reclaimer) readUnlinked(ctx context.Context, p paddock.Partition, keys []kv.Key) (listed unlinked, err error) {
-	snapshot, err := r.store.SnapshotNow(ctx, p) // a row that it lacks is heard of later
+	snapshot, err := r.store.SnapshotNow(ctx, p) // the backlog offers a row again if it was only prepared
 	if err != nil {
 		return nil, err
 	}
