@@ -11,4 +11,6 @@ The batch is not halved in place, as other jobs' are: a transaction that timed o
 
 **Test.** `TestAQuotaHoldsAfterABusySetHasDied`, `quota-holds-while-another-set-is-down` and `quota-holds-after-a-busy-set-dies`.
 
-**Siblings.** Every backlog's scan waited for prepared changes too, and so did the reading of unlinked inodes, `du`'s ranking and the count after an upgrade. None does now. A term's first scan is made again once the changes that it inherited are decided.
+**Siblings.** Every backlog's scan waited for prepared changes too, and so did the reading of unlinked inodes, `du`'s ranking and the count after an upgrade. None does now.
+
+**A mistake on the way.** The Lookout hears of a change as it is prepared, and the first version took that for its commit. An amount or an unlinked file could then wait five minutes for the next scan. No test of totals saw it, since `du` hurries them. The simulation's first schedules with backlogs did. A backlog now offers such a row again once the change is decided (`TestTotalsAndFreeingEndByThemselvesThoughCommitsAreSlow`).
