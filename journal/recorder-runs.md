@@ -176,6 +176,6 @@ A model that wrote none of the changes tried for stale reads on real processes, 
 | The recorder, seeds 7101 to 7104 | 91,000 calls | 52 | Two lines, below. |
 
 - **Seed 7102.** An unlock gave `EIO` on a mount that had been stopped for 12 s with a dirty map, which is a known issue.
-- **Seed 7104.** The recorder said that a change took effect after a fence. The step was an append, on a paused mount with `--on-fence resume`, which began 2.5 s before the fence and ended 15 s after it. It begins with a `stat`, which probably waited out the pause, and its flush began 0.17 s after the rejoin. The record has no times for its open and write, so **this is neither proved nor ruled out.** It was not run again.
+- **Seed 7104.** The recorder said that a change took effect after a fence. The step was an append, on a paused mount with `--on-fence resume`, which began 2.5 s before the fence and ended 15 s after it. It begins with a `stat`, which probably waited out the pause, and its flush began 0.17 s after the rejoin. **The checker was wrong.** A tester went through the record again: the mount had been stopped for 7.5 s when the `stat` began, so the `open` and the write came after it was resumed, at least 5.7 s after the fence. They were new calls. The six changes that were inside the mount at the fence all gave `EIO`.
 - **A lead.** With a leader stopped every 2 s, and three caching mounts cut off by turns, a change waited up to 28.5 s, and 34.7 s at `44d7000d`. Probably all holders must confirm a recall within one term.
 - **A lead.** One client of the benchmark was fenced, once, with 10,000 threads on three cores.

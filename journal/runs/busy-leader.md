@@ -84,7 +84,7 @@ We kept those of 25 and more machines that had lost least in a test of 7 s, and 
 - One began before the last `fsck` had ended.
 
 **The last turn's main job reported ten wrong answers,** and is void. All were reads of one texture that was empty, within 0.2 s of the start. It is the last input that the first copy makes, and that copy left no result.
-So we infer that it was still making the file, as has happened [before](whole-farm.md#the-rehearsal). We did not keep its log, and did not repeat the run.
+So we infer that it was still making the file, as has happened [before](whole-farm.md#the-rehearsal). We did not keep its log. On one machine, a first copy that was 1.2 s late later left no result, and gave the second 43 wrong answers, all about that same last texture; with more time it gave none in three runs.
 That turn's overload also counted 420 errors, in its audit, a second or two after our script had begun to unmount. No other run in the table had a wrong answer, or an error on a mount that was not killed or paused.
 
 `fsck --verify-data` found nothing after the round of `c7fd7e24`. After the first turn of `ca9b1152`, `fsck --repair` found nothing among 1,375,842 files, and the check of their data was cut short. The last turn's check had not ended when the machines went back.
