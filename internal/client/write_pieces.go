@@ -171,7 +171,7 @@ func (d *draft) store(p *piece) {
 	start := p.start
 	d.file.mu.Unlock()
 	try := func() (api.Write, error) {
-		ctx, cancel := c.patiently(d.life.lease.Context())
+		ctx, cancel := d.life.writer.Patiently(d.life.lease.Context(), c.config.Patience)
 		defer cancel()
 		return d.storeAt(ctx, start, p.bytes, &p.room)
 	}

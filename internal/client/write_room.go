@@ -188,7 +188,7 @@ func (d *draft) settle(pieces []*piece) {
 
 // writeThrough stores all of a part, or none.
 func (d *draft) writeThrough(ctx context.Context, part *Part) (pieces []*piece, _ error) {
-	ctx, cancel := d.file.client.patiently(ctx)
+	ctx, cancel := d.life.writer.Patiently(ctx, d.file.client.config.Patience)
 	defer cancel()
 	stores, ctx := errgroup.WithContext(ctx)
 	stores.SetLimit(pipelineBytes / schema.MaxPieceBytes)

@@ -29,6 +29,7 @@ type congestion struct {
 	patience     time.Duration
 	lastCulprit  string
 	slowAt       time.Time
+	movedAt      time.Time // when a piece was last confirmed during congestion
 }
 
 func newCongestion() *congestion {
@@ -100,6 +101,30 @@ func (c *congestion) noteConfirmed(length int, took time.Duration) {
 		c.windowBytes, c.patience = 0, 0
 		return
 	}
-	c.windowBytes += length
+	if c.movedAt = time.Now(); patienceFactor*took < maxBackoff { // the patience could not grow with the window
+		c.windowBytes += length
+	}
 	c.patience = max(c.patience-c.patience/16, min(patienceFactor*took, maxBackoff))
+}
+
+// Patiently returns the context for storing a piece. It ends after the patience, which begins again whenever a queue of pieces on a slow link or disk moves.
+func (w *Writer) Patiently(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	var expire func()
+	expire = func() {
+		w.congestion.mu.Lock()
+		left := patience - time.Since(w.congestion.movedAt)
+		w.congestion.mu.Unlock()
+		if left <= 0 || ctx.Err() != nil {
+			cancel()
+			return
+		}
+		later := time.AfterFunc(left, expire)
+		context.AfterFunc(ctx, func() { later.Stop() })
+	}
+	first := time.AfterFunc(patience, expire)
+	return ctx, func() {
+		first.Stop()
+		cancel()
+	}
 }

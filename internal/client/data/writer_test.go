@@ -134,3 +134,44 @@ func TestAWriterSendsFewPiecesTwiceToDisksThatAreAllSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestAPieceOutlastsThePatienceOnlyWhileThoseBeforeItMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pieces, writeTime, patience = 60, time.Second, 30 * time.Second
+		net, servers := simnet.New(), []string{"block0", "block1"}
+		disks := make(chan struct{}, 1)
+		for _, name := range servers {
+			block.Write.Handle(serve(t, net, name), func(ctx context.Context, _ *block.WriteRequest) (*block.Credit, error) {
+				select {
+				case disks <- struct{}{}:
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+				wait.For(t.Context(), writeTime)
+				<-disks
+				return nil, nil
+			})
+		}
+		serveLeader(t, net, servers)
+		writer := newWriter(t, net)
+		store := func() error {
+			ctx, cancel := writer.Patiently(t.Context(), patience)
+			defer cancel()
+			_, err := writer.Store(ctx, make([]byte, schema.MaxPieceBytes))
+			return err
+		}
+		var stores errgroup.Group
+		began := time.Now()
+		for range pieces {
+			stores.Go(store)
+		}
+		if err := stores.Wait(); err != nil || time.Since(began) < 2*patience {
+			t.Fatalf("the pieces took %v, and gave %v", time.Since(began), err)
+		}
+		disks <- struct{}{} // they hang
+		began = time.Now()
+		if err := store(); !errors.Is(err, paddock.ErrUnavailable) || time.Since(began) != patience {
+			t.Errorf("a piece for hung disks took %v, and gave %v", time.Since(began), err)
+		}
+	})
+}

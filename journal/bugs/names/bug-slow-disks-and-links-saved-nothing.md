@@ -16,10 +16,19 @@ A block server has at most 64 MiB at its disk, and drops what is given up while 
 | Eight times | 84 | 2,926 |
 | That, and the server's bound | 100 | 2,400 |
 
-Each is one run on a busy machine. Saves that together need more than `--patience` still fail, though they move (`slow-uplink-saves-five-files`).
+Each is one run on a busy machine.
 
 A second independent test found that the raised patience never ended for a writer of small files (`hung-disk-is-soon-left-after-a-slow-spell`). It now ends after 3 s without a slow piece.
 
 **Test.** `TestAWriterSendsFewPiecesTwiceToDisksThatAreAllSlow`, `TestWritesThatWereGivenUpInTheQueueNeverReachTheDisk`, `burst-of-frames-on-slow-disks-is-saved` and `slow-uplink-saves-every-file`.
 
 **Cost.** During such a spell a writer may take 45 s to leave a disk that then hangs.
+
+## Saves that need longer than the patience
+
+**Cause.** A piece's patience ran while it queued behind the mount's other pieces, so five files that needed 170 s of a link gave `EIO`.
+
+**Fix.** The patience begins again whenever a piece is confirmed during congestion. So a hung disk or an outage still ends a save after one patience. The window also stops growing once the patience for one try can grow no further.
+
+**Test.** `TestAPieceOutlastsThePatienceOnlyWhileThoseBeforeItMove`. In `slow-uplink-saves-five-files` no save gets an error any more, but the case ends `cp` after 200 s, and five runs took 183 to 201 s. It stays an expected failure.
+The rest is pieces that are given up and sent again, when one connection gets little of the link. To wait for those would need the count of bytes that the peer has acknowledged.
