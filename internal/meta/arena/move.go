@@ -34,8 +34,10 @@ func (p *pass) beginAnyMove(id paddock.ArenaID, record *schema.Arena, leavers []
 		if isSurplus(record, leaving, p.member, p.Copies) {
 			return p.unlistSurplus(p.member(leaving), id, record)
 		}
-		if _, err := p.beginMove(id, record, leaving, func(member) bool { return true }); !errors.Is(err, errNoRoom) {
-			return err
+		for _, test := range []func(member) bool{hasNoCopyIn(record), func(member) bool { return true }} { // one that is missed may have failed to fill
+			if _, err := p.beginMove(id, record, leaving, test); !errors.Is(err, errNoRoom) {
+				return err
+			}
 		}
 	}
 	return errNoRoom
@@ -46,27 +48,7 @@ func (p *pass) beginMove(id paddock.ArenaID, record *schema.Arena, leaving strin
 	if _, err := p.sources(record.Listed(), leaving); err != nil {
 		return nil, err
 	}
-	var domains []string
-	old := p.member(leaving)
-	isOldSure, othersStandIn, hasEstablished := old.up && !old.standsIn(), true, false
-	for _, name := range without(record.Listed(), leaving) {
-		m := p.member(name)
-		domains, othersStandIn = append(domains, m.record.Domain), othersStandIn && m.standsIn()
-		hasEstablished = hasEstablished || m.established()
-	}
-	p.mu.Lock()
-	chosen := p.rank(nil, func(m member) bool {
-		return m.takes(block.ForCopies) && !(isOldSure && othersStandIn && m.standsIn()) &&
-			!record.Lists(m.name) && !slices.Contains(domains, m.record.Domain) && test(m)
-	})
-	chosen = p.partnersFirst(without(record.Listed(), leaving), chosen, nil)
-	if othersStandIn {
-		chosen = chosen[max(0, slices.IndexFunc(chosen, func(m *member) bool { return !m.standsIn() })):]
-	}
-	if !hasEstablished {
-		chosen = chosen[max(0, slices.IndexFunc(chosen, (*member).established)):]
-	}
-	p.mu.Unlock()
+	chosen := p.successors(record, leaving, test)
 	if len(chosen) == 0 {
 		return nil, errNoRoom
 	}
@@ -83,20 +65,65 @@ func (p *pass) beginMove(id paddock.ArenaID, record *schema.Arena, leaving strin
 	})
 }
 
+// successors returns the servers that pass the test and could take over from leaving, the best first.
+func (p *pass) successors(record *schema.Arena, leaving string, test func(member) bool) []*member {
+	var domains []string
+	old := p.member(leaving)
+	isOldSure, othersStandIn, hasEstablished := old.up && !old.standsIn(), true, false
+	for _, name := range without(record.Listed(), leaving) {
+		m := p.member(name)
+		domains, othersStandIn = append(domains, m.record.Domain), othersStandIn && m.standsIn()
+		hasEstablished = hasEstablished || m.established()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	chosen := p.rank(nil, func(m member) bool {
+		return m.takes(block.ForCopies) && !(isOldSure && othersStandIn && m.standsIn()) &&
+			!record.Lists(m.name) && !slices.Contains(domains, m.record.Domain) && test(m)
+	})
+	chosen = p.partnersFirst(without(record.Listed(), leaving), chosen, nil)
+	if othersStandIn {
+		chosen = chosen[max(0, slices.IndexFunc(chosen, func(m *member) bool { return !m.standsIn() })):]
+	}
+	if !hasEstablished {
+		chosen = chosen[max(0, slices.IndexFunc(chosen, (*member).established)):]
+	}
+	return chosen
+}
+
+func hasNoCopyIn(record *schema.Arena) func(member) bool {
+	return func(m member) bool { return record.CopyOn(m.name) == nil }
+}
+
+// isUnfit reports whether a move should try another server. One that has not got the copy for as long as a dead one is waited for is
+// no better than that, as when it cannot reach the source. But the source may be at fault, so only one such copy is left behind at a time.
+func (p *pass) isUnfit(joining member, id paddock.ArenaID, record *schema.Arena, failure error) bool {
+	p.mu.Lock()
+	last, hasFailed := p.healer.failed[id]
+	p.mu.Unlock()
+	if !hasFailed || time.Since(last.since) < p.Grace || !errors.Is(failure, paddock.ErrUnavailable) || p.ctx.Err() != nil ||
+		slices.ContainsFunc(record.In(schema.Missed), func(name string) bool { return p.member(name).up }) {
+		return false
+	}
+	before := *record
+	before.Copies = slices.DeleteFunc(slices.Clone(record.Copies), func(c schema.Copy) bool { return c.Server == joining.name })
+	return len(p.successors(&before, record.CopyOn(joining.name).Replaces, hasNoCopyIn(record))) > 0
+}
+
 // finishMove fills the new copy and unlists the old one. If the new server turns out to be unfit, it unlists that instead.
 func (p *pass) finishMove(joining member, id paddock.ArenaID, record *schema.Arena) error {
 	leaving := record.CopyOn(joining.name).Replaces
 	p.doubt(joining.name)
 	old := p.member(leaving)
-	var full error
+	var unfit error
 	if joining.departing() {
 		old = joining
-	} else if err := p.fill(joining, leaving, id, record); errors.Is(err, syscall.ENOSPC) {
-		old, full = joining, err
+	} else if err := p.fill(joining, leaving, id, record); errors.Is(err, syscall.ENOSPC) || p.isUnfit(joining, id, record, err) {
+		old, unfit = joining, err
 	} else if err != nil {
 		return err
 	}
-	return errors.Join(p.unlist(old, id, record), full)
+	return errors.Join(p.unlist(old, id, record), unfit)
 }
 
 // unlistSurplus first ends any tenure, as a merge would, since its writer would go on writing to the copy.

@@ -40,10 +40,10 @@ type lane struct {
 	urgency int
 }
 
-// A setback is an arena's last failure.
+// A setback is the last in a run of an arena's failures.
 type setback struct {
-	err error
-	at  time.Time
+	err       error
+	since, at time.Time
 }
 
 // urgency is least for the task that should come first.
@@ -215,7 +215,7 @@ func (p *pass) endTask(t task, o outcome) {
 	h := &p.healer
 	if o.err != nil && !errors.Is(o.err, errPutOff) {
 		err := fmt.Errorf("arena %d: %w", t.arena, o.err)
-		h.failed[t.arena], h.taskErr = setback{err, time.Now()}, cmp.Or(h.taskErr, err)
+		h.failed[t.arena], h.taskErr = setback{err, cmp.Or(h.failed[t.arena].since, time.Now()), time.Now()}, cmp.Or(h.taskErr, err)
 	} else if t.failure == nil {
 		delete(h.failed, t.arena)
 	}

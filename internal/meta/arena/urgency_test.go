@@ -242,3 +242,34 @@ func TestNewWorkDoesNotQueueBehindStepsThatKeepFailing(t *testing.T) {
 		f.within(2*time.Second, "it is proved", f.areWhole(ids[12]))
 	})
 }
+
+func TestARebuildGoesRoundAServerThatCannotReachItsSource(t *testing.T) {
+	inFarm(t, 4, 2, func(f *farm) {
+		ids := f.storeOn(12, 1, "block1", "block2")
+		mend := f.net.Partition([]string{"block1"}, []string{"block3"})
+		f.kill("block2")
+		f.within(10*grace, "block4 has them all", func() bool {
+			return !slices.ContainsFunc(ids, func(id paddock.ArenaID) bool {
+				return !slices.Contains(f.record(id).In(schema.Whole, schema.Unproved), "block4")
+			})
+		})
+		mend()
+		f.awaitHealth()
+		f.checkEveryCopy()
+	})
+}
+
+func TestArenasAtRiskAreCountedDuringADrain(t *testing.T) {
+	inFarm(t, 4, 2, func(f *farm) {
+		f.storeOn(4, 4, "block1", "block2") // all of which move at once
+		others := f.storeOn(3, 1, "block3", "block4")
+		f.start("block1", f.kill("block1"), atRate(mib/8))
+		f.awaitHealth()
+		f.expect(f.setState("block1", schema.Draining), nil)
+		time.Sleep(7 * time.Second)
+		before, mend := f.status().AtRiskArenas, f.net.Isolate("block4")
+		f.within(grace/2, "they are counted", func() bool { return f.status().AtRiskArenas >= before+len(others) })
+		mend()
+		f.within(grace/2, "they are counted no more", func() bool { return f.status().AtRiskArenas <= before })
+	})
+}

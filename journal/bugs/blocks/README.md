@@ -20,6 +20,7 @@
 - [A repair that followed a salvage at once left forgotten arenas](bug-a-prompt-repair-left-forgotten-arenas.md)
 - [A proof of tiny files crawled](bug-a-proof-of-tiny-files-crawled.md)
 - [A piece that could be read was called lost](bug-a-readable-piece-was-called-lost.md)
+- [A rebuild stuck to a server that could not be filled](bug-a-rebuild-stuck-to-a-server-that-could-not-be-filled.md)
 - [A refill waited for a drain, and all healing for one proof](bug-a-refill-waited-for-a-drain.md)
 - [A removed block server took its name back](bug-a-removed-block-server-took-its-name-back.md)
 - [A restart beside a full server gave `ENOSPC`](bug-a-restart-beside-a-full-server-gave-enospc.md)
@@ -72,6 +73,7 @@
 - [Room never returned where holes cannot be punched](bug-room-never-returned-without-holes.md)
 - [With no leader, `status` said that nobody was catching up](bug-status-called-unknown-caught-up.md)
 - [syncfs succeeded without a loop device](bug-syncfs-succeeded-without-a-loop-device.md)
+- [The count of arenas at risk stood still during a drain](bug-the-count-at-risk-stood-still-during-a-drain.md)
 - [A drain dropped the only sound copy while it could not be read](bug-unreadable-copy-was-dropped.md)
 - [A block server confirmed writes after a disk was mounted over it](bug-a-covered-block-server-confirmed-writes.md)
 - [A dead server kept an empty disk from being refilled from a third copy](bug-a-dead-server-held-up-a-refill.md)
@@ -105,6 +107,7 @@
 ## Attempts that failed
 
 - [Writers took the room of a refill](bug-writers-took-the-room-of-a-refill.md)
+- [A reserved map that is synced in parts gets ENOSPC](open-a-reserved-map-that-is-synced-in-parts.md)
 - [Calls that still say more than they do](open-calls-that-say-more-than-they-do.md)
 - [fallocate takes more than the disks hold](open-fallocate-takes-more-than-the-disks-hold.md)
 

@@ -1,0 +1,11 @@
+# The count of arenas at risk stood still during a drain
+
+**Found by** a tester.
+
+**How it showed.** A block server died while another was drained, and 15 s later `status` still counted no arena as short of a copy.
+
+**Cause.** Only a plan makes that count, and no plan was made until the drain's pass had ended.
+
+**Fix.** [A pass now gives way](bug-a-refill-waited-for-a-drain.md) to the next when a server comes or goes, and its steps go on.
+
+**Test.** `arena`: `TestArenasAtRiskAreCountedDuringADrain`. Case: `arenas-at-risk-are-counted-during-a-drain`.
