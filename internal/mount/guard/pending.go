@@ -89,7 +89,7 @@ type Pending struct {
 	free []*head
 }
 
-// Latest is where the first HeadBytes of each request must be read to. ClearLatest must follow its Show.
+// Latest is where the first HeadBytes of each request must be read to. ClearLatest must come before the next is.
 func (p *Pending) Latest() []byte { return p.shared.latest.bytes() }
 
 // ClearLatest says that the request which was read last has been shown.
@@ -101,7 +101,7 @@ type Shown struct {
 	head *head
 }
 
-// Show lists a request if it holds pages.
+// Show lists a request if it holds pages, and takes it out of Latest. A load that stayed there once it was answered would keep the guard from its pages.
 func (p *Pending) Show(frame []byte) Shown {
 	h := headOf(frame)
 	if !h.holdsPages() {
@@ -112,6 +112,9 @@ func (p *Pending) Show(frame []byte) Shown {
 		h.Unique = 0
 		*place = h
 		atomic.StoreUint64(&place.Unique, unique)
+	}
+	if p.shared.latest.Unique == unique {
+		p.ClearLatest()
 	}
 	return Shown{p, place}
 }
