@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -283,9 +284,15 @@ func (a *album) judgeSnapshot(name string) image {
 func (a *album) judgeDiff(older, newer string, was, is image) {
 	var named []string
 	a.Must(pastTree{a.Mounts[0], older}.at(".", func(ctx context.Context, one snapshots.Node) error {
-		return pastTree{a.Mounts[0], newer}.at(".", func(ctx context.Context, other snapshots.Node) (err error) {
-			named, err = snapshots.Diff(ctx, root, one, other, "/")
-			return err
+		return pastTree{a.Mounts[0], newer}.at(".", func(ctx context.Context, other snapshots.Node) error {
+			var mu sync.Mutex
+			named = nil
+			return snapshots.Diff(ctx, root, one, other, "/", func(path string) error {
+				mu.Lock()
+				defer mu.Unlock()
+				named = append(named, path)
+				return nil
+			})
 		})
 	}))
 	differing := slices.DeleteFunc(was.differences(is), func(name string) bool { return name == "." })

@@ -2,12 +2,14 @@ package snapdir
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"unsafe"
@@ -16,6 +18,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/client/snapshots"
 )
 
@@ -25,7 +29,7 @@ const (
 	// excludeIoctl is made on a live directory.
 	excludeIoctl = 3<<30 | ioctlBytes<<16 | 0xBD<<8 | 0x40 // _IOWR
 	// diffIoctl is made on .snapshots, with two names and a path that each end in a zero byte.
-	// Each reportIoctl then gives two bytes of length and so much of the paths, until that is none.
+	// Each reportIoctl then gives two bytes of length and so much of the paths, until that is none. They come in no order, and some twice.
 	diffIoctl   = excludeIoctl + 1
 	reportIoctl = excludeIoctl + 2
 )
@@ -48,17 +52,19 @@ func (fs *filesystem) Ioctl(cancel <-chan struct{}, in *fuse.IoctlIn, given []by
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var err error
-	if in.Cmd == diffIoctl {
+	switch {
+	case in.Cmd == diffIoctl:
+		h.report.stop()
 		h.report, err = fs.diff(r, strings.SplitN(request, "\x00", 4))
-	} else {
-		n := copy(into[2:], h.report)
+	case h.report != nil:
+		var n int
+		n, err = h.report.read(r.Ctx, into[2:])
 		binary.NativeEndian.PutUint16(into, uint16(n))
-		h.report = h.report[n:]
 	}
 	return r.End(err)
 }
 
-func (fs *filesystem) diff(r Request, words []string) (report []byte, _ error) {
+func (fs *filesystem) diff(r Request, words []string) (*report, error) {
 	if len(words) < 4 {
 		return nil, syscall.EINVAL
 	}
@@ -67,14 +73,11 @@ func (fs *filesystem) diff(r Request, words []string) (report []byte, _ error) {
 	if err := errors.Join(oneErr, otherErr); err != nil {
 		return nil, err
 	}
-	paths, err := snapshots.Diff(r.Ctx, r.Unchecked, one, other, words[2])
-	if err != nil {
-		return nil, err
-	}
-	for _, path := range paths {
-		report = append(append(report, path...), 0)
-	}
-	return report, nil
+	claim := r.Unchecked.Claim() // now, while the caller waits
+	who := client.Caller{UID: claim.UID, GID: claim.GID, IsLimited: r.Unchecked.IsLimited, UserNamespace: func() *api.UserNamespace { return claim.UserNamespace }}
+	return startReport(func(ctx context.Context, note func(string) error) error {
+		return snapshots.Diff(ctx, who, one, other, words[2], note)
+	}), nil
 }
 
 var errNotPaddock = errors.New("it is not on a Paddock mount")
@@ -115,7 +118,7 @@ func Exclude(path string) error {
 	return ioctl(dir, excludeIoctl, new([ioctlBytes]byte))
 }
 
-// Diff returns the paths beneath a directory on such a mount that differ between two snapshots. The directory need no longer exist.
+// Diff returns, in order, the paths beneath a directory on such a mount that differ between two snapshots. The directory need no longer exist.
 func Diff(one, other, path string) ([]string, error) {
 	root, within, err := splitAtRoot(path)
 	if err != nil {
@@ -149,7 +152,9 @@ func Diff(one, other, path string) ([]string, error) {
 		report.Write(buffer[2:][:n])
 	}
 	paths := strings.Split(report.String(), "\x00")
-	return paths[:len(paths)-1], nil
+	paths = paths[:len(paths)-1]
+	slices.Sort(paths)
+	return slices.Compact(paths), nil
 }
 
 // splitAtRoot returns the mount point above a path, and the rest. A path within a snapshot stands for the live one.

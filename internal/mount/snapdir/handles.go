@@ -26,8 +26,8 @@ type handle struct {
 	// entries has all that have been fetched, so that an offset is an index.
 	entries []fuse.DirEntry
 	more    bool
-	// report is what is left to hand over of a diff.
-	report []byte
+	// report is that of the latest diff, if any.
+	report *report
 }
 
 type handles struct {
@@ -91,7 +91,11 @@ func (fs *filesystem) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
 
 func (fs *filesystem) ReleaseDir(in *fuse.ReleaseIn) {
 	if isOurs(in.NodeId) {
+		h := fs.handles.get(in.Fh)
 		fs.handles.open.Delete(in.Fh)
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.report.stop()
 	} else {
 		fs.live.ReleaseDir(in)
 	}
