@@ -149,11 +149,12 @@ func changeUnder[Request, Reply any, R changeRequest[Request]](ctx context.Conte
 	// The grace of a withdrawal counts towards the patience.
 	ctx, cancel := context.WithTimeout(ctx, max(c.config.Patience-lease.Grace, c.config.Patience/2))
 	defer cancel()
-	if _, ok := any(request).(api.Routine); !ok {
+	routine, ok := any(request).(api.Routine)
+	if !ok {
 		return changeWithin(ctx, c, under.lease, who, p, m, request)
 	}
 	var end func(removed bool)
-	request.Header().Finished, end = under.lingering.carry(p)
+	request.Header().Finished, end = under.lingering.carry(p, routine)
 	reply, err := changeWithin(ctx, c, under.lease, who, p, m, request)
 	end(err == nil)
 	return reply, err

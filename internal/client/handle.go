@@ -12,6 +12,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/access"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 const (
@@ -162,7 +163,7 @@ func (c *Client) makeOrFind(ctx context.Context, who Caller, dir paddock.Inode, 
 	f.see(&reply.Attr)
 	made = newHandle(f, under, who, flags)
 	if made.draft != nil {
-		made.noteCreated()
+		made.noteCreated(schema.Link{Dir: dir, Name: name})
 		made.draft.noteAdmission(reply.MayBeFull)
 	}
 	return made, 0, nil

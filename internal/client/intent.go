@@ -151,8 +151,9 @@ func (d *draft) noteIntent(stored bool) {
 }
 
 // noteCreated is for the handle of a create, which has stored the intent.
-func (h *Handle) noteCreated() {
+func (h *Handle) noteCreated(as schema.Link) {
 	defer h.holdIntent()()
+	h.draft.createdAs.Store(&as)
 	h.draft.noteIntent(true)
 }
 

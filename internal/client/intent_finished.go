@@ -10,6 +10,7 @@ import (
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 )
 
 // The kernel names a file's last close only after that has published the file, so the removal of the intent would be one more commit.
@@ -87,9 +88,9 @@ func (d *draft) outlastWiderIntent(ctx context.Context, reach uint64) {
 }
 
 // carry returns the files whose intents a change in p is to remove. End must be told whether that has succeeded.
-func (l *lingering) carry(p paddock.Partition) (files []paddock.Inode, end func(removed bool)) {
+func (l *lingering) carry(p paddock.Partition, change api.Routine) (files []paddock.Inode, end func(removed bool)) {
 	var carried []*draft
-	for _, d := range l.take(api.MaxFinished, func(d *draft) bool { return d.file.inode.Partition() == p }) {
+	for _, d := range l.take(api.MaxFinished, func(d *draft) bool { return d.file.inode.Partition() == p && d.mayGoWith(change) }) {
 		if d.beginCarriedRemoval() {
 			carried, files = append(carried, d), append(files, d.file.inode)
 		} else {
@@ -105,6 +106,18 @@ func (l *lingering) carry(p paddock.Partition) (files []paddock.Inode, end func(
 			d.endLingering()
 		}
 	}
+}
+
+// mayGoWith keeps a file from waiting with the rename or the link of another, which may take until the fence of that one's writer.
+func (d *draft) mayGoWith(change api.Routine) bool {
+	switch r := change.(type) {
+	case *api.LinkRequest:
+		return r.Inode == d.file.inode
+	case *api.RenameRequest:
+		name := d.createdAs.Load()
+		return r.Source == d.file.inode || name != nil && *name == schema.Link{Dir: r.FromDir, Name: r.FromName}
+	}
+	return true
 }
 
 // beginCarriedRemoval takes the draft's turn, as inTurn does, if that is free and the removal is still due.

@@ -198,6 +198,31 @@ func TestADirectoryWaitsOnlyForASilentMountThatIsWritingBeneathIt(t *testing.T) 
 	})
 }
 
+func TestAClosedFileWaitsForNoRenameOfAnother(t *testing.T) {
+	run(t, func(b bench) {
+		ctx, other, moved := b.Context(), b.Mounts[1], make(chan error)
+		b.Must(b.create("frame", os.O_WRONLY).WriteAt(ctx, []byte("half"), 0))
+		b.client.Abandon()
+		time.Sleep(5 * time.Second) // until what it had cached has lapsed
+		appendLine := func() {
+			log, err := other.Client().Create(ctx, root, paddock.Root, "log", 0o644, os.O_WRONLY|os.O_APPEND)
+			b.Must(err)
+			b.Must(errors.Join(log.WriteAt(ctx, []byte("line\n"), 0), log.FlushFor(ctx, func() client.Closer { return client.Listens })))
+			log.Release()
+		}
+		appendLine()
+		go func() { moved <- other.Rename("frame", "bad", 0) }()
+		time.Sleep(100 * time.Millisecond)
+		began := time.Now()
+		if appendLine(); time.Since(began) > 100*time.Millisecond {
+			t.Errorf("the next line took %v of simulated time", time.Since(began))
+		}
+		if b.expectErrno("the rename", <-moved, syscall.EIO); time.Since(began) < time.Second {
+			t.Error("the rename did not wait for the fence")
+		}
+	})
+}
+
 // The mount closes no connection, and no renewal of it is late. A large tree is not searched, and takes another way.
 func TestADirectoryWaitsForAWriterThatHasJustVanished(t *testing.T) {
 	for _, subdirectories := range []int{1, 100} {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock/internal/client/data"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -30,7 +31,8 @@ type draft struct {
 	waiters             atomic.Int32 // for a publication
 	programWriters      atomic.Int32 // handles that have written while the file was executable
 
-	stalled wait.Bell // see awaitThinning
+	stalled   wait.Bell                   // see awaitThinning
+	createdAs atomic.Pointer[schema.Link] // nil unless a create began it
 
 	// The rest is guarded by file.mu.
 	err       error
