@@ -7,7 +7,7 @@
 
 #include "routes.h"
 
-enum { ROUNDS = 4, PART = 255 * 4096 + 1, MOST = 3000000 };
+enum { ROUNDS = 4, PART = 254 * 4096 + 1, MOST = 3000000 };
 // A file is opened by the ring, or also has a descriptor of another open, or is registered through a descriptor that is then closed.
 enum way { DIRECT, BESIDE_ANOTHER, REGISTERED, WAYS };
 

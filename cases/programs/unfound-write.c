@@ -15,7 +15,7 @@
 #include "routes.h"
 
 // The first part ends after PRESENT buffers: a direct one has no room for more, and one through the pages has reached the end of a page.
-enum { PRESENT = 256, BUFFERS = PRESENT + 1, EACH = 8, START = 4096 - PRESENT * EACH, WHOLE = START + BUFFERS * EACH };
+enum { PRESENT = 255, BUFFERS = PRESENT + 1, EACH = 8, START = 4096 - PRESENT * EACH, WHOLE = START + BUFFERS * EACH };
 enum { EARLIER = 7 }; // bytes that are synced first
 enum { I386_IO_SETUP = 245, I386_IO_SUBMIT = 248 };
 enum { ENTRY, VECTOR, OTHER_FILE, OTHER_BYTES, OTHER_REGISTERED, REGISTERED, NO_DESCRIPTOR, SUBMIT_386, WAYS };

@@ -15,7 +15,7 @@
 #include "routes.h"
 
 // The first part ends after PRESENT buffers: a direct one has no room for more, and one through the pages has reached the end of a page.
-enum { PRESENT = 256, BUFFERS = PRESENT + 1, EACH = 8, START = 4096 - PRESENT * EACH, WHOLE = START + BUFFERS * EACH };
+enum { PRESENT = 255, BUFFERS = PRESENT + 1, EACH = 8, START = 4096 - PRESENT * EACH, WHOLE = START + BUFFERS * EACH };
 enum { EARLIER = 7 }; // bytes that a finished call writes first
 enum { FINISHES, EXITS, EXECUTES, ENDINGS };
 static const char *routes[] = {"io_uring", "io_submit", "a 32-bit call"}, *endings[] = {"finished", "exited", "called execve"};

@@ -33,7 +33,9 @@ const (
 	// handoverTimeout is how long the last process of a mount that was just unmounted may keep what the next one needs.
 	handoverTimeout = farewellTimeout + 7*time.Second
 	// File data has one part in bufferShare of the memory, since each of its copies is encoded apart.
-	bufferShare         = 4
+	bufferShare = 4
+	// The kernel's reads have one part in requestShare, and so have its writes. A long call takes as much again.
+	requestShare        = 8
 	minMountMemoryBytes = 128 << 20
 )
 
@@ -123,7 +125,7 @@ func (m *mounter) run(ctx context.Context, point string) (err error) {
 		m.metrics.MustRegister(mount.Metrics()...)
 	}
 	err = mount.Run(ctx, c, mount.Config{Mountpoint: m.mountpoint, Source: m.source, Options: m.options, Note: m.note, Supervised: m.supervised,
-		Ready: m.announce, Log: m.log})
+		RequestBytes: int64(m.memory) / requestShare, Ready: m.announce, Log: m.log})
 	return errors.Join(err, m.leave(ctx, c, err), m.removePlaceholder(err))
 }
 

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client/data"
 	"github.com/paddockfs/paddock/internal/fs/schema"
@@ -155,6 +156,17 @@ func (d *draft) closeTail() *piece {
 		d.trimRoom()
 	}
 	return tail
+}
+
+// ShedTail is for a file whose next part is being kept waiting. Those ahead of it may be waiting for the memory of its tail, which no cut frees in the middle of a call.
+func (c *Client) ShedTail(inode paddock.Inode) {
+	if f := c.files.find(inode); f != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if d := f.draft; d != nil && d.err == nil {
+			d.send(d.closeTail())
+		}
+	}
 }
 
 // send stores a closed piece, if there is one, in the background.

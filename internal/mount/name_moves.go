@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/mount/dentry"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 const (
@@ -18,6 +20,8 @@ const (
 	asidePatience = time.Second
 	// asideLooks bounds the wait for a lock that may be the caller's own.
 	asideLooks = 30
+	// crossingPause is between two looks at a rename that is waited for.
+	crossingPause = 10 * time.Millisecond
 )
 
 // A directory keeps its node when another mount moves it. The kernel ties locks, mounts and working directories to the node.
@@ -34,32 +38,31 @@ const (
 var hiddenNames atomic.Uint64
 
 // fillMoved is for a look-up that has found a directory. It reports whether it has made the reply. If not, nodes.found can.
-func (fs *filesystem) fillMoved(r *request, had dentry.Alias, source, now dentry.Sighting, found *api.Attr, out *fuse.EntryOut) bool {
+func (fs *filesystem) fillMoved(r *request, had dentry.Alias, source, now dentry.Sighting, found *api.Attr, out *fuse.EntryOut) (filled bool, _ error) {
 	switch {
 	case source.Inode == now.Inode && !fs.nodes.LatestOf(now.Inode).Roams:
 		out.NodeId = fs.nodes.FoundAnew(found, now.At) // a rename whose target got the node of its source would succeed unasked
 	case had.Inode == now.Inode && fs.nodes.WasRenamed(had):
 		had.Attr = *found // the name was true when it was checked, but the node must not be brought back to it
-		return fs.echo(had, out) == nil
+		return fs.echo(had, out) == nil, nil
 	case fs.nodes.IsOutside(now.At.Parent):
 		out.NodeId = fs.nodes.FoundOutside(found, now.At)
 	default:
-		fs.followMove(r, now)
-		return false
+		return false, fs.followMove(r, now)
 	}
 	fs.acls.modes.note(out.NodeId, found, 1)
 	fillAttr(&out.Attr, found)
-	return true
+	return true, nil
 }
 
-// followMove readies the node, if any, that the kernel has for the directory in another place.
-func (fs *filesystem) followMove(r *request, now dentry.Sighting) {
+// followMove readies the node, if any, that the kernel has for the directory in another place. It fails only if its caller is told to stop.
+func (fs *filesystem) followMove(r *request, now dentry.Sighting) error {
 	dir := fs.nodes.ToBring(now.Inode, now.At)
 	if dir.ID == 0 {
-		return
+		return nil
 	}
 	if there := fs.nodes.At(now.At); there.Inode == now.Inode && fs.isBearer(there) {
-		return
+		return nil
 	}
 	// If this fails, the directory gets a new node.
 	renames := r.asker().IsIn(unix.SYS_RENAMEAT2)
@@ -70,14 +73,34 @@ func (fs *filesystem) followMove(r *request, now dentry.Sighting) {
 			fs.nodes.Land(dir.ID, dir.Place)
 		}
 	case renames && dir.Opens == 0:
-		err = fs.setAside(dir, now.At.Parent, lockedLooks)
+		err = fs.setAsideBetweenRenames(r, dir, now.At.Parent, lockedLooks)
 	default:
-		err = fs.setAside(dir, now.At.Parent, asideLooks)
+		err = fs.setAsideBetweenRenames(r, dir, now.At.Parent, asideLooks)
 	}
 	if err == nil {
 		fs.nodes.Prefer(dir.ID)
+	} else if r.ctx.Err() != nil {
+		return unix.EINTR
 	}
 	fs.nodes.LeaveBehind(dir, err != nil && (renames || fs.isOwn(r.thread())))
+	return nil
+}
+
+// setAsideBetweenRenames tries again if renames may have kept the kernel's lock from it, as one does that waits for another node.
+// One that is in hand has all its locks, so it waits for none that the caller holds.
+func (fs *filesystem) setAsideBetweenRenames(r *request, dir dentry.Alias, parent uint64, looks int) error {
+	for {
+		before := fs.crossings.Load()
+		err := fs.setAside(dir, parent, looks)
+		if !errors.Is(err, unix.ESTALE) || before%2 == 0 && fs.crossings.Load() == before || fs.isOwn(r.thread()) {
+			return err
+		}
+		for seen, held := fs.crossings.Load(), true; held; held = seen%2 == 1 && fs.crossings.Load() == seen {
+			if time.Since(r.ctx.began) > fs.client.Patience() || !wait.For(r.ctx, crossingPause) {
+				return err
+			}
+		}
+	}
 }
 
 // setAside returns errLocked if the parent is locked for so many looks, as it would be by the caller's own rename.

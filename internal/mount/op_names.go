@@ -100,7 +100,13 @@ func (fs *filesystem) lookUp(cancel <-chan struct{}, in *fuse.InHeader, name str
 		}
 		return r.end(err)
 	}
-	if !answer.IsDir() || !fs.fillMoved(&r, had, source, now, &answer.Attr, out) {
+	filled := false
+	if answer.IsDir() {
+		if filled, err = fs.fillMoved(&r, had, source, now, &answer.Attr, out); err != nil {
+			return r.end(err)
+		}
+	}
+	if !filled {
 		again := hadLink.File == answer.Inode || fs.acls.wasJustShown(answer.Inode)
 		fs.fillFound(&r, at, &answer, how == twinned, out)
 		// Only a name that is looked up a second time is leased, and only if nothing else rests on hearing the next look-up.
@@ -269,6 +275,10 @@ func (fs *filesystem) Rename(cancel <-chan struct{}, in *fuse.RenameIn, from, to
 	if c := fs.carriageOf(&in.InHeader); c != nil {
 		fs.arrive(c)
 		return fuse.OK
+	}
+	if in.NodeId != in.Newdir {
+		fs.crossings.Add(1)
+		defer fs.crossings.Add(1)
 	}
 	r := fs.begin(cancel, &in.InHeader)
 	request := api.RenameRequest{FromDir: r.inode, FromName: from, ToDir: fs.nodes.Inode(in.Newdir), ToName: to, Flags: in.Flags}

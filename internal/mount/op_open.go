@@ -46,12 +46,16 @@ type openFile struct {
 	// These find the ends of its calls; see write_calls.go.
 	synced      syncedCall
 	unseen      atomic.Pointer[unseenCall]
+	wasDoubted  atomic.Bool
 	copies      sync.Map    // of copyCall, by proc.Thread
 	wasFull     atomic.Bool // its last part
 	probing     atomic.Bool
 	unreachable atomic.Bool // to the last probe
 
-	flushes, describedUntil atomic.Uint64 // see write_registered.go
+	// These are for write_registered.go.
+	flushes, describedUntil atomic.Uint64
+	counting                sync.Once
+	stopCounting            func()
 }
 
 func (fs *filesystem) Open(cancel <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -169,6 +173,9 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 			return err
 		}
 	}
+	if f.direct && mode != syscall.O_RDONLY && r.asker().ServesRing() {
+		fs.countPages(f)
+	}
 	f.openedAt, f.openedIn, f.opener = time.Now(), f.ReadState(0), r.thread()
 	out.Fh = fs.files.add(f)
 	return nil
@@ -193,6 +200,9 @@ func (fs *filesystem) release(f *openFile) {
 		fs.endPagedCall(c)
 	}
 	fs.releaseUnseen(f)
+	if f.counting.Do(func() {}); f.stopCounting != nil {
+		f.stopCounting()
+	}
 	fs.forgetCopy(f)
 	if f.LeavesStalePages() {
 		_ = f.record.Drop(context.Background()) // the recall after the fence goes on trying

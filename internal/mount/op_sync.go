@@ -36,7 +36,10 @@ func (fs *filesystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) fuse.Statu
 	}
 	f.record.Flush()
 	err = cmp.Or(err, f.FlushFor(r.ctx, func() client.Closer { return r.closer(f) }), f.DropLocks(r.ctx, in.LockOwner))
-	fs.vouch(&r)
+	if fs.vouch(&r); f.wasDoubted.Load() { // before its program can be reaped
+		fs.settleDoubt(r.inode)
+		_ = fs.client.Settle(r.ctx, r.inode) // the close has its own outcome
+	}
 	return r.endChange(err)
 }
 

@@ -65,7 +65,7 @@ func (fs *filesystem) write(r *request, f *openFile, in *fuse.WriteIn, data []by
 	}
 	last, next := f.unseen.Load(), (*unseenCall)(nil)
 	if err == nil && part.Call != nil && (!call.IsCounted() || fs.hidesLength(r, f, call, &part, last, synced)) {
-		next, err = fs.watchUnseen(r, f, call, &part, last, in.Unique, synced)
+		next, err = fs.watchUnseen(r, f, call, &part, last, in, synced)
 	}
 	defer func() { f.supersede(last, next, r.thread(), err) }()
 	if !f.direct && err == nil && next == nil {

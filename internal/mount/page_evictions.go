@@ -41,7 +41,9 @@ type directReader struct {
 	able    atomic.Bool  // it has been seen with an O_DIRECT descriptor, or to read asynchronously
 	overdue atomic.Int32 // looks at its maps
 	late    sync.Map     // has the inodes for which a look for AIO is overdue
-	looks   wait.Rounds[struct{}, proc.Sources]
+
+	looks       wait.Rounds[struct{}, proc.Sources]
+	looksForAIO wait.Rounds[struct{}, bool]
 }
 
 // look is shared by those who ask together, as all the write-backs of a recall do. It costs as much as the process has threads.
@@ -87,7 +89,9 @@ func (k *evicter) usesAIO(d *directReader, inode paddock.Inode) bool {
 		return false
 	}
 	seen := make(chan bool, 1)
-	go func() { seen <- d.Process.HasAIO() != proc.No && !d.Process.IsHidden() }()
+	go func() { // with one thread at most that waits for the process
+		seen <- d.looksForAIO.Join(func([]struct{}) bool { return d.Process.HasAIO() != proc.No && !d.Process.IsHidden() })
+	}()
 	select {
 	case uses := <-seen:
 		return uses

@@ -18,7 +18,7 @@ import (
 	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
 
-const fullPart = 255*4096 + 1
+const fullPart = 254*4096 + 1
 
 // inChild returns a command that runs the same test again, in which childsFile then returns path.
 func inChild(t *testing.T, path string) *exec.Cmd {

@@ -185,13 +185,13 @@ func syncedWritesArePublished(t *testing.T, here, there string) {
 	for _, flags := range []int{unix.O_SYNC, unix.O_DSYNC | unix.O_APPEND, unix.O_SYNC | unix.O_DIRECT} {
 		var want []byte
 		f := open(t, here, "f", os.O_CREATE|os.O_TRUNC|os.O_WRONLY|flags)
-		for _, size := range []int{512, 255*4096 + 1, 3 << 20} {
+		for _, size := range []int{512, 254*4096 + 1, 3 << 20} {
 			write(t, f, randomBytes(size))
 			want = append(want, randomBytes(size)...)
 			expectContent(t, there, "f", want)
 		}
 	}
-	for _, size := range []int{5000, 255*4096 + 1, 3 << 20} {
+	for _, size := range []int{5000, 254*4096 + 1, 3 << 20} {
 		_, err := unix.Pwritev2(int(open(t, here, "g", os.O_CREATE|os.O_WRONLY).Fd()), [][]byte{randomBytes(size)}, 0, unix.RWF_DSYNC)
 		must(t, err)
 		expectContent(t, there, "g", randomBytes(size))

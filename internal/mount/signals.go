@@ -6,6 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/paddockfs/paddock/internal/mount/fusedev"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 	"github.com/paddockfs/paddock/internal/wait"
 )
@@ -68,6 +71,15 @@ func (w *signalWatch) Value(key any) any {
 	return w.current().Value(key)
 }
 
+// untilKilled is the fusedev.Patience of a request that waits for memory. Those before it have their own limits.
+func (fs *filesystem) untilKilled(interrupted <-chan struct{}, h *fuse.InHeader, writes bool) (context.Context, func()) {
+	if writes {
+		fs.client.ShedTail(fs.nodes.Inode(h.NodeId))
+	}
+	w := &signalWatch{caller: proc.Thread(h.Pid), interrupted: interrupted, began: time.Now(), savesWrites: writes}
+	return w, w.stop
+}
+
 // callerKey finds the thread that made a request in its context.
 type callerKey struct{}
 
@@ -87,7 +99,11 @@ func (w *signalWatch) uncounted(work func()) {
 
 func (w *signalWatch) arm() {
 	ctx, cancel := context.WithCancel(context.Background())
-	w.armed.Store(&armedWatch{ctx, cancel, time.AfterFunc(uninterruptibleFor-time.Since(w.began), func() {
+	grace := uninterruptibleFor - time.Since(w.began)
+	if w.interrupted == fusedev.GivenUp {
+		grace = 0
+	}
+	w.armed.Store(&armedWatch{ctx, cancel, time.AfterFunc(grace, func() {
 		defer cancel()
 		w.awaitStop(ctx)
 	})})

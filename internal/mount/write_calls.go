@@ -16,8 +16,9 @@ import (
 // The kernel cuts a direct read or write into parts of at most maxPartPages runs of memory,
 // each within one page, and of at most maxPartBytes. That many bytes fit in that
 // many pages however they are aligned, so every part of a write(2) but the last is exactly that long.
+// With its head a request then fits in the largest pipe that needs no privilege (fusedev/pipe.go).
 const (
-	maxPartPages = 256
+	maxPartPages = 255
 	maxPartBytes = (maxPartPages-1)*4096 + 1
 )
 

@@ -18,7 +18,7 @@ import (
 
 // Closing a duplicate of the descriptor publishes the file at any moment, and another mount watches its size.
 func TestAWriteIsWhollyVisibleOrAbsent(t *testing.T) {
-	const fullPart = 255*4096 + 1
+	const fullPart = 254*4096 + 1
 	memory := randomBytes(4 << 20)
 	scenarios := map[string]scenario{}
 	for name, call := range map[string]struct {

@@ -76,6 +76,10 @@ func (fs *filesystem) publishFile(r request, file paddock.Inode) error {
 	if err := fs.takeStores(&r); err != nil {
 		return err
 	}
+	if err := fs.client.Settle(r.ctx, file); err != nil || !fs.hasDoubted.Load() {
+		return err
+	}
+	fs.settleDoubt(file) // which that publication may have raised
 	return fs.client.Settle(r.ctx, file)
 }
 

@@ -15,11 +15,16 @@ func (fs *filesystem) closeIfUnflushed(r *request, f *openFile) error {
 	if !r.asker().ServesRing() {
 		return nil
 	}
-	if c := f.unseen.Load(); c != nil && (c.proved || !c.isOver()) || fs.hasDescriptor(r, f) {
+	if c := f.unseen.Load(); c != nil && (c.proved || !c.isOver() && !(c.hasFewPages && len(c.requests) == 0)) || fs.hasDescriptor(r, f) {
 		return nil
 	}
 	fs.between(r.inode, 0)
 	return f.FlushFor(r.ctx, func() client.Closer { return client.Listens })
+}
+
+// countPages has the device tell which parts have filled their requests, for as long as a file that a ring writes is open. A ring's entries only hint at that.
+func (fs *filesystem) countPages(f *openFile) {
+	f.counting.Do(func() { f.stopCounting = fs.device.CountPages() })
 }
 
 // hasDescriptor reports whether the open file is known to have one. It keeps that until the next FLUSH, which the close of any sends.

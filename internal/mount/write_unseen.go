@@ -6,9 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/client"
+	"github.com/paddockfs/paddock/internal/mount/fusedev"
 	"github.com/paddockfs/paddock/internal/mount/proc"
 )
 
@@ -30,11 +33,12 @@ type unseenCall struct {
 	arrived      uint64              // bytes
 	begins       uint64              // the offset of the first part that may not have been its call's last
 	wasShort     bool                // the part had less than maxPartBytes
+	hasFewPages  bool                // and the device has shown that it did not fill its request
 	requests     []proc.WriteRequest // that begin with just those
 	ended        bool                // one of them has no more, and none that has can be the call's
 	proved       bool                // and it is known to be to this file
 	mayHaveEnded bool                // one has no more, but another has. A ring keeps the entries of finished requests.
-	hinted       bool                // an entry of a ring names this place, and too few buffers to go on
+	hinted       bool                // each entry of a ring that names this place has too few buffers to go on
 	buffers      int                 // the most that any such entry gives its vector, as of the first part
 	rings        *proc.HeldRings
 	program      *proc.Program
@@ -57,15 +61,21 @@ func (fs *filesystem) hidesLength(r *request, f *openFile, call proc.Call, part 
 	return r.writeCall(call, part).Err != nil
 }
 
-// watchUnseen prepares a part. Last is the file's unseen call as of the part before, if any, and unique is the number of the request.
-func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part *client.Part, last *unseenCall, unique uint64, synced bool) (*unseenCall, error) {
-	writer, length := r.asker(), uint64(len(part.Data))
+// watchUnseen prepares a part. Last is the file's unseen call as of the part before, if any.
+func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part *client.Part, last *unseenCall, in *fuse.WriteIn, synced bool) (*unseenCall, error) {
+	writer, length, unique := r.asker(), uint64(len(part.Data)), in.Unique
 	if writer.IsKernelThread() {
 		return nil, nil
 	}
 	c := &unseenCall{file: f, thread: writer.Thread, serial: part.Call.Serial, next: part.Offset + length, wasShort: length < maxPartBytes}
 	if writer.ServesRing() {
-		c.rings = c.thread.HoldBusyRings()
+		if c.rings = c.thread.HoldBusyRings(); f.direct {
+			fs.countPages(f)
+		}
+	}
+	c.hasFewPages = f.direct && c.wasShort && in.WriteFlags&fusedev.WriteHasFewPages != 0
+	isHinted := func() bool {
+		return f.direct && c.wasShort && in.WriteFlags&fusedev.WriteHasAllPages == 0 && c.buffers > 0 && !mayFillPart(len(part.Data), c.buffers)
 	}
 	begins := last == nil || last.ended || last.told.Load() || !f.Continues(part) || last.thread != c.thread || last.next != part.Offset
 	if !begins && last.mayHaveEnded {
@@ -78,10 +88,10 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 		cannotGoOn := func(w proc.WriteRequest) bool {
 			return f.direct && c.wasShort && w.Vectored > 0 && !mayFillPart(len(part.Data), w.Vectored)
 		}
-		c.hinted = slices.ContainsFunc(c.requests, cannotGoOn)
 		for _, w := range c.requests {
 			c.buffers = max(c.buffers, w.Vectored)
 		}
+		c.hinted = isHinted()
 		c.match(part.Data)
 		c.requests = slices.DeleteFunc(c.requests, cannotGoOn) // whatever its vector has come to say
 	}
@@ -91,7 +101,7 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 			c.requests = nil // it may as well be a new call with the same bytes, so none of them says where it ends
 		}
 		c.buffers = last.buffers
-		c.hinted = f.direct && c.wasShort && c.buffers > 0 && !mayFillPart(len(part.Data), c.buffers)
+		c.hinted = isHinted()
 		c.match(part.Data)
 	}
 	if !begins {
@@ -190,8 +200,27 @@ type doubt struct {
 
 func (fs *filesystem) doubt(c *unseenCall) {
 	inode := c.file.Inode()
+	c.file.wasDoubted.Store(true)
+	fs.hasDoubted.Store(true)
 	if earlier, found := fs.doubts.LoadOrStore(inode, doubt{c.file, c.program}); found && !earlier.(doubt).program.IsSame(c.program) {
 		fs.doubts.Store(inode, doubt{file: c.file})
+	}
+	go fs.settleDoubt(inode) // which needs the file's mutex
+}
+
+// settleDoubt leaves the file incomplete if the program that could vouch for it has ended. Its RELEASE may come long after that program has been reaped.
+func (fs *filesystem) settleDoubt(inode paddock.Inode) {
+	seen, found := fs.doubts.Load(inode)
+	hasEnded := found && !seen.(doubt).program.SeemsToRun()
+	fs.endDoubt(inode, func(d doubt) bool { return hasEnded && d == seen })
+}
+
+// endDoubt returns once the chosen doubt, if there was one, is on its way to the servers, from this call or another.
+func (fs *filesystem) endDoubt(inode paddock.Inode, chosen func(doubt) bool) {
+	fs.endingDoubt.Lock()
+	defer fs.endingDoubt.Unlock()
+	if d, found := fs.doubts.Load(inode); found && chosen(d.(doubt)) && fs.doubts.CompareAndDelete(inode, d) {
+		d.(doubt).file.LeaveIncomplete()
 	}
 }
 
@@ -207,8 +236,8 @@ func (fs *filesystem) releaseUnseen(f *openFile) {
 	if c := f.unseen.Load(); c != nil && f.Continues(&client.Part{Offset: c.next, Call: &client.Call{Thread: uint32(c.thread), Serial: c.serial}}) {
 		fs.between(f.Inode(), uint32(c.thread))
 	}
-	if d, found := fs.doubts.Load(f.Inode()); found && d.(doubt).file == f && fs.doubts.CompareAndDelete(f.Inode(), d) {
-		f.LeaveIncomplete()
+	if f.wasDoubted.Load() {
+		fs.endDoubt(f.Inode(), func(d doubt) bool { return d.file == f })
 	}
 }
 

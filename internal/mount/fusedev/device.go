@@ -78,10 +78,12 @@ const (
 const (
 	inHeaderBytes  = int(unsafe.Sizeof(fuse.InHeader{}))
 	outHeaderBytes = int(unsafe.Sizeof(fuse.OutHeader{}))
-	// smallBytes holds any request but a write, and any reply but those of isBulky.
+	// smallBytes holds any request but a write, and any reply but those of reads and of isBulky.
 	smallBytes = 8 << 10
 	// largeBytes holds any at all. Only the pages that are touched take memory.
-	largeBytes     = maxReadBytes + smallBytes
+	largeBytes = maxReadBytes + smallBytes
+	// mediumBytes holds the reply to most reads, and to the kernel's read-ahead.
+	mediumBytes    = 128<<10 + smallBytes
 	maxReadBytes   = 1 << 20
 	maxIdleWorkers = 16
 	// keptLarges spares a mount's reads the clearing and the page faults of new buffers after each collection.
@@ -89,6 +91,8 @@ const (
 )
 
 type large [largeBytes]byte
+
+var mediums = sync.Pool{New: func() any { return new([mediumBytes]byte) }}
 
 // A Device is one mounted FUSE connection.
 type Device struct {
@@ -118,6 +122,8 @@ type Device struct {
 	// keptLarges holds spare buffers for good. The rest are in larges, until the collector takes them.
 	keptLarges chan *large
 	larges     sync.Pool
+	rooms      *rooms // nil if nothing is bounded
+	maxWrite   int
 
 	workers wait.Workers[*held]
 	inHand  inHand
@@ -138,6 +144,8 @@ type Device struct {
 type request struct {
 	frame    []byte
 	borrowed *large // what frame lies in, if it is large
+	claim    claim  // of a write that was read whole
+	rest     *pipe  // of one that was not, whose frame is only its head
 	serial   uint64 // its number in inHand
 	read     time.Time
 	shown    guard.Shown
@@ -169,7 +177,7 @@ func MountDisk(point string, fs fuse.RawFileSystem, options *fuse.MountOptions) 
 func (d *Device) start(fs fuse.RawFileSystem, options *fuse.MountOptions) error {
 	d.protocol, d.fs, d.logs = fuse.NewProtocolServer(unescaping{fs}, options), fs, options.Debug
 	d.workers.MaxIdle, d.workers.Start = maxIdleWorkers, d.startWorker
-	d.stopped = make(chan struct{})
+	d.stopped, d.maxWrite = make(chan struct{}), options.MaxWrite
 	fd, err := d.makeRoot(options)
 	if err != nil {
 		return err
@@ -243,9 +251,12 @@ func (d *Device) Serve() error {
 	defer d.workers.Close()
 	defer d.lines.awaitEmpty()
 	defer close(d.stopped)
+	if d.rooms != nil {
+		defer func() { d.rooms.pipe.close() }()
+	}
 	buffer := d.takeLarge()
 	for {
-		n, err := d.reader.Read(buffer[:])
+		r, err := d.next(buffer)
 		switch {
 		case errors.Is(err, syscall.ENOENT): // the request was withdrawn
 			err = nil
@@ -254,10 +265,10 @@ func (d *Device) Serve() error {
 			err = d.receive()
 		case err != nil:
 			return d.whyStopped(buffer[:])
-		case n <= smallBytes:
-			err = d.receive(request{frame: append(make([]byte, 0, max(n, inHeaderBytes)), buffer[:n]...)})
+		case r.borrowed == nil:
+			err = d.receive(r)
 		default:
-			err = d.receive(request{frame: buffer[:n], borrowed: buffer})
+			err = d.receive(r)
 			buffer = d.takeLarge()
 		}
 		if err != nil {
@@ -320,6 +331,9 @@ func (d *Device) startWorker() func(*held) {
 		if h.borrowed != nil { // only now, since inHand shows the frame
 			d.giveBack(h.borrowed)
 		}
+		if h.claim.of != nil {
+			d.rooms.leave(h.claim)
+		}
 	}
 }
 
@@ -330,6 +344,23 @@ func (d *Device) takeLarge() *large {
 	default:
 		return d.larges.Get().(*large)
 	}
+}
+
+// bufferFor returns the length of what borrow lends for that many bytes.
+func bufferFor(bytes int) int {
+	if bytes <= mediumBytes {
+		return mediumBytes
+	}
+	return largeBytes
+}
+
+func (d *Device) borrow(bytes int) (_ []byte, giveBack func()) {
+	if bufferFor(bytes) == mediumBytes {
+		buffer := mediums.Get().(*[mediumBytes]byte)
+		return buffer[:], func() { mediums.Put(buffer) }
+	}
+	buffer := d.takeLarge()
+	return buffer[:], func() { d.giveBack(buffer) }
 }
 
 func (d *Device) giveBack(buffer *large) {
@@ -355,7 +386,7 @@ func HoldsUpCaller(h *fuse.InHeader) bool {
 
 func isBulky(opcode uint32) bool {
 	switch opcode {
-	case opRead, opReadDir, opReadDirPlus, opGetXattr, opListXattr, opIoctl:
+	case opReadDir, opReadDirPlus, opGetXattr, opListXattr, opIoctl:
 		return true
 	}
 	return false
@@ -370,7 +401,22 @@ func (w *worker) answer(r request) {
 		d.EndSyncs()
 		r = asFsyncDir(r, Unmounting)
 	}
-	if isBulky(r.header().Opcode) && r.interrupted == nil {
+	switch {
+	case r.rest != nil:
+		length := int(r.header().Length)
+		defer d.rooms.enter(&r, d.rooms.writes, bufferFor(length)).release()
+		frame, giveBack := d.borrow(length)
+		defer giveBack()
+		r.frame = r.complete(frame)
+	case opcode == opRead && outHeaderBytes+int(inOf[fuse.ReadIn](r).Size) > len(reply):
+		length := outHeaderBytes + int(inOf[fuse.ReadIn](r).Size)
+		if d.needsRoom(r) {
+			defer d.rooms.enter(&r, d.rooms.reads, bufferFor(length)).release()
+		}
+		var giveBack func()
+		reply, giveBack = d.borrow(length)
+		defer giveBack()
+	case isBulky(r.header().Opcode) && r.interrupted == nil:
 		borrowed := d.takeLarge()
 		defer d.giveBack(borrowed)
 		reply = borrowed[:]

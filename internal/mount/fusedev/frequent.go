@@ -9,6 +9,7 @@ import (
 
 // go-fuse allocates a channel and 600 bytes for each request, and copies it in and out. Nine requests in ten
 // are of the few kinds below, which are so quick that this matters. They go to the filesystem as they lie in their frames.
+// So do those that may wait for room, since go-fuse would not know of them when they are interrupted.
 
 // isFrequent reports whether the request is one for handleFrequent. A mount has none if go-fuse must see them all, to log them or to answer for reservedName.
 func (d *Device) isFrequent(r request) bool {
@@ -18,6 +19,8 @@ func (d *Device) isFrequent(r request) bool {
 	switch r.header().Opcode {
 	case opLookup, opGetAttr, opOpen, opFlush, opRelease, opForget:
 		return true
+	case opRead, opWrite:
+		return d.needsRoom(r)
 	case opGetXattr:
 		size := inOf[fuse.GetXAttrIn](r).Size
 		return size > 0 && int(size) <= smallBytes-outHeaderBytes
@@ -56,6 +59,17 @@ func (d *Device) handleFrequent(r request, reply []byte) (n int, status fuse.Sta
 	case opOpen:
 		opened, end := outIn[fuse.OpenOut](reply)
 		n, status = end, d.fs.Open(r.interrupted, inOf[fuse.OpenIn](r), opened)
+	case opRead:
+		in := inOf[fuse.ReadIn](r)
+		into := reply[outHeaderBytes:][:in.Size]
+		var result fuse.ReadResult
+		if result, status = d.fs.Read(r.interrupted, in, into); status.Ok() {
+			n += result.Size() // a filesystem that is bounded reads into the buffer
+		}
+	case opWrite:
+		written, end := outIn[fuse.WriteOut](reply)
+		written.Size, status = d.fs.Write(r.interrupted, inOf[fuse.WriteIn](r), r.frame[unsafe.Sizeof(fuse.WriteIn{}):])
+		n = end
 	case opFlush:
 		status = d.fs.Flush(r.interrupted, inOf[fuse.FlushIn](r))
 	case opRelease:

@@ -14,7 +14,7 @@ func (d *Device) StartGuard(log *slog.Logger) (err error) {
 	wake := func() { _ = d.file.SetReadDeadline(time.Unix(1, 0)) } // fails only once Serve has ended
 	closed := d.raw.Control(func(fd uintptr) { d.Guard, err = guard.Start(int(fd), wake, log) })
 	if err = cmp.Or(closed, err); err == nil {
-		d.reader = newSharingReader(d.raw, &d.Guard.Pending)
+		d.reader = newSharingReader(d.raw, &d.Guard.Pending, d.countsPages)
 	}
 	return err
 }
