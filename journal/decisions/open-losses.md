@@ -46,7 +46,6 @@ Our second asked the kernel's release whether anybody shared the open file, and 
 
 | Loss | How the attempt ended |
 |---|---|
-| A ring's write whose entry has been used again | [Nothing shows where it ends](../bugs/writes/bug-three-edges-of-writes-through-a-ring.md). |
 | `trash restore` beside renames | Nothing was built. More walks only make a miss rarer, and a directory's times cannot tell a move from a job that makes files. A stored count of the directories that have been moved into each would: a restore is whole once no count has risen since it listed that directory. |
 
 The fixes for [a long read beside a truncation](../bugs/reads/bug-a-long-read-beside-a-truncation-was-short.md) and [a stranger's first message into a map](../bugs/maps/bug-a-message-into-a-map-was-lost.md) were removed for their cost, and have since been put back.

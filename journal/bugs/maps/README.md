@@ -77,6 +77,7 @@
 - [Guards took a thread for each locked page](bug-guards-took-a-thread-for-each-page.md)
 - [Write-backs that waited for room kept old pages](bug-write-backs-that-waited-for-room-kept-old-pages.md)
 - [Idle threads slowed a map's write-back](bug-idle-threads-slowed-a-write-back.md)
+- [A load that had been answered hid its pages from the guard](bug-an-answered-load-hid-pages-from-the-guard.md)
 
 ## Attempts that failed
 

@@ -51,6 +51,7 @@
 - [A zombie held up a directory](bug-a-zombie-held-up-a-directory.md)
 - [Crossing moves lost their place in line](bug-crossing-moves-lost-their-place-in-line.md)
 - [".." reached the old parent, and two locks of one directory missed each other](bug-dot-dot-reached-the-old-parent.md)
+- [A slow rename gave a moved directory a second node](bug-a-slow-rename-gave-a-moved-directory-a-second-node.md)
 
 ## Attempts that failed
 

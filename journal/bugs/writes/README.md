@@ -94,12 +94,11 @@
 - [One task reserved all the disks within a quota of 100 MB](bug-reservations-passed-a-quota.md)
 - [A move within a quota opened it, or filled it](bug-a-move-opened-or-filled-a-quota.md)
 - [On Linux 6.1, a writer that read its file back passed a full quota](bug-a-writer-that-read-back-passed-a-quota.md)
+- [A ring's hint published a writev in parts, and a rename overtook a doubt](bug-a-hint-published-a-writev-in-parts.md)
+- [Three edges of writes through a ring](bug-three-edges-of-writes-through-a-ring.md)
+- [A closed file waited with the rename of another](bug-a-closed-file-waited-with-anothers-rename.md)
 
 ## Attempts that failed
 
 - [Open: long writes whose call the mount cannot read](open-long-writes-by-unseen-callers.md)
 - [A write landed inside a dying writer's call](open-a-write-lands-inside-a-dying-writers-call.md)
-
-## Open
-
-- [The close of a direct descriptor publishes no write whose entry has been used again](bug-three-edges-of-writes-through-a-ring.md)

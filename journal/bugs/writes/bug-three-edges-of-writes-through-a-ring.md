@@ -13,8 +13,6 @@
 | A kill withdrew the next write's request, and that was taken for the rest of the finished one. | A withdrawal does not count if the part can have no sequel, and the program has taken a result since. The file is incomplete, as before. |
 | `/proc` shows only a descriptor's inode, so with two open files it could be the other's. | The mount asks the kernel which handle the descriptor has, once, and keeps the answer until a `FLUSH`. |
 
-**What is left.** If the entry itself has been used again, nothing says where the write ends: `close-of-a-direct-descriptor-publishes-an-unfound-write` still fails, for 43 files of 50.
-To publish each short part would show half of a long `writev` instead. A delegation would not help, since a plain read on another node recalls none. To answer one byte short needs the ring to send the rest,
-and nothing in a request says that this kernel will. None of these was built.
+If the entry itself has been used again, only [the count of its pages](bug-a-hint-published-a-writev-in-parts.md) says where the write ends.
 
 **Test.** `ring-writes-are-published-only-without-a-descriptor` has all but the third. The cases `close-of-a-direct-descriptor-publishes-long-writes`, `finished-ring-write-outlasts-a-kill-in-the-next` and `second-writer-slows-no-ring` hold.
