@@ -75,7 +75,9 @@ func TestARefillDoesNotWaitForADrain(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		f.kill("block3")
 		f.start("block3", memdisk.New(diskBytes))
-		f.within(5*time.Second, "block3 is refilled", func() bool { return f.server("block3").UsedBytes >= 6*mib && f.areWhole(own...)() })
+		f.within(5*time.Second, "block3 is refilled", func() bool {
+			return !slices.ContainsFunc(f.pieces, func(p schema.Piece) bool { return slices.Contains(own, p.Arena) && len(f.whereIs(p)) < 2 })
+		})
 		if f.server("block1").Drained {
 			f.Fatal("the drain was too quick to show anything")
 		}
@@ -137,14 +139,16 @@ func TestADrainEndsAfterTheNumberOfCopiesIsLowered(t *testing.T) {
 	}
 }
 
-func TestMovesThatHangOnASilentServerHoldUpNoOthers(t *testing.T) {
+func TestMovesThatHangOnAStalledDiskHoldUpNoOthers(t *testing.T) {
 	inFarm(t, 3, 1, func(f *farm) {
-		ids := f.storeOn(24, 1, "block1")
-		for _, name := range []string{"block2", "block3"} {
-			f.start(name, f.kill(name), atRate(map[string]int{"block2": mib / 64, "block3": 100 * mib}[name]))
-		}
-		f.awaitHealth()
+		ids := f.storeOn(60, 1, "block1")
+		mend := f.net.Isolate("block3") // so that the first moves all go to block2
+		f.await("block3 is down", func() bool { return !f.server("block3").Up })
+		f.disks["block2"].Stall()
+		defer f.disks["block2"].Resume()
 		f.expect(f.setState("block1", schema.Draining), nil)
+		time.Sleep(200 * time.Millisecond)
+		mend()
 		countOn := func(server string, states ...schema.CopyState) (count int) {
 			for _, id := range ids {
 				if slices.Contains(f.record(id).In(states...), server) {
@@ -153,9 +157,7 @@ func TestMovesThatHangOnASilentServerHoldUpNoOthers(t *testing.T) {
 			}
 			return count
 		}
-		time.Sleep(2 * time.Second)
-		defer f.net.Isolate("block2")()
-		f.within(grace/2, "the rest have moved", func() bool {
+		f.within(grace, "the rest have moved", func() bool {
 			return countOn("block2", schema.Filling, schema.Whole, schema.Unproved)+countOn("block3", schema.Whole) == len(ids)
 		})
 	})

@@ -17,6 +17,6 @@ A report of rot that arrives during a proof of that arena is now left with its s
 
 **Rejected.** A strict order over the whole fleet would have made a drain wait for an unrelated refill into a slow disk. A deadline for each stage would have left one long step holding up the next pass.
 
-**Test.** `arena`: `TestARefillDoesNotWaitForADrain`, `TestLongProofsHoldUpNoOtherArena`, `TestMovesThatHangOnASilentServerHoldUpNoOthers`, `TestNewWorkDoesNotQueueBehindStepsThatKeepFailing`. `check`: `TestAProofOfVeryManyPiecesTakesItsTurnAmongTheLongOnes`. Case: `refill-does-not-wait-for-a-drain`.
+**Test.** `arena`: `TestARefillDoesNotWaitForADrain`, `TestLongProofsHoldUpNoOtherArena`, `TestMovesThatHangOnAStalledDiskHoldUpNoOthers`, `TestNewWorkDoesNotQueueBehindStepsThatKeepFailing`. `check`: `TestAProofOfVeryManyPiecesTakesItsTurnAmongTheLongOnes`. Case: `refill-does-not-wait-for-a-drain`.
 
 **Cost.** During a long drain or rebuild the leader plans again and again, for a tenth of the time at most.

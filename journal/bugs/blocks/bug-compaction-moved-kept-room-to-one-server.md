@@ -10,6 +10,6 @@
 The compactor asks for a destination on the source's own servers when it may have to borrow, and then moves only what wastes room, even in a repack.
 It first sees that every copy has room, or one server's refusal would leave orphans in the kept room of another. The same rule guards the room of a refill.
 
-**Test.** `block`: `TestCompactionBorrowsKeptRoomOnlyWhereItGivesItBack`. `sim`: `TestCompactionLeavesKeptRoomWhereItWas`. Case: `reserved-bytes-outlast-compaction`.
+**Test.** `block`: `TestCompactionBorrowsKeptRoomOnlyWhereItGivesItBack`. `sim`: `TestCompactionLeavesKeptRoomWhereItWas`, which guards the compactor's side, but passed before the fix too. Case: `reserved-bytes-outlast-compaction`.
 
 **Cost.** `scrub --repack` leaves well-packed pieces where they are on a nearly full server that keeps room.
