@@ -229,6 +229,8 @@ The command goes through all that PATH already holds. If it is cut short, run it
 				err := snapdir.Exclude(args[0])
 				if errors.Is(err, syscall.EINVAL) {
 					return errors.New("the top of the filesystem cannot be left out")
+				} else if errors.Is(err, syscall.EAGAIN) {
+					return errors.New("it is left out, but directories keep being moved into it, and snapshots may hold their files; run this again")
 				}
 				return err
 			})

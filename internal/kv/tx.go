@@ -64,3 +64,16 @@ func Weight(tx Tx) int {
 	}
 	return 0
 }
+
+// A RangePeeker is a Tx that can scan without comparing.
+type RangePeeker interface {
+	PeekRange(r Range, limit int) []Pair
+}
+
+// PeekRange is Peek for a Scan.
+func PeekRange(tx Tx, r Range, limit int) []Pair {
+	if peeker, ok := tx.(RangePeeker); ok {
+		return peeker.PeekRange(r, limit)
+	}
+	return tx.Scan(r, limit)
+}

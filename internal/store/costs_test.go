@@ -21,6 +21,7 @@ func TestAPeekClaimsNothing(t *testing.T) {
 		attempts := 0
 		c.must(s.Update(FirstTriedAt(t.Context(), time.Now()), 0, func(tx kv.Tx) error {
 			kv.Peek(tx, key(0, "time"))
+			kv.PeekRange(tx, table(0), 10)
 			tx.Put(key(0, "entry"), []byte("v"))
 			return s.Update(t.Context(), 0, func(other kv.Tx) error {
 				attempts++

@@ -241,11 +241,24 @@ func (t *tx) recordReply(p *part, reply *readReply) {
 
 func (t *tx) Weight() int { return t.readBytes + t.changeBytes }
 
-func (t *tx) Scan(r kv.Range, limit int) []kv.Pair { return t.scan(r, limit, false) }
+func (t *tx) Scan(r kv.Range, limit int) []kv.Pair { return t.scan(r, limit, false, t.ticket) }
 
-func (t *tx) ScanKeys(r kv.Range, limit int) []kv.Key { return kv.KeysIn(t.scan(r, limit, true)) }
+func (t *tx) PeekRange(r kv.Range, limit int) []kv.Pair {
+	p := t.partOf(r.From)
+	if p == nil {
+		return nil
+	}
+	compared := len(p.Reads)
+	pairs := t.scan(r, limit, false, ticket{})
+	p.Reads = p.Reads[:compared]
+	return pairs
+}
 
-func (t *tx) scan(r kv.Range, limit int, keysOnly bool) (pairs []kv.Pair) {
+func (t *tx) ScanKeys(r kv.Range, limit int) []kv.Key {
+	return kv.KeysIn(t.scan(r, limit, true, t.ticket))
+}
+
+func (t *tx) scan(r kv.Range, limit int, keysOnly bool, place ticket) (pairs []kv.Pair) {
 	if r.From >= r.To {
 		return nil
 	}
@@ -256,7 +269,7 @@ func (t *tx) scan(r kv.Range, limit int, keysOnly bool) (pairs []kv.Pair) {
 			t.broken = paddock.Interrupted(t.ctx)
 			return nil
 		}
-		reply := t.read(p, &readRequest{From: r.From, To: r.To, Limit: min(limit-len(pairs), math.MaxInt-hidden) + hidden, Ticket: t.ticket, KeysOnly: keysOnly})
+		reply := t.read(p, &readRequest{From: r.From, To: r.To, Limit: min(limit-len(pairs), math.MaxInt-hidden) + hidden, Ticket: place, KeysOnly: keysOnly})
 		if reply == nil {
 			return nil
 		}

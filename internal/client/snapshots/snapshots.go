@@ -122,13 +122,35 @@ func (n Node) ListXattrs(ctx context.Context, who client.Caller) ([]string, erro
 // Exclude makes a directory of the live tree scratch. Later snapshots show it as empty once its first call has been answered.
 // The others keep what it already holds from being kept for those snapshots. It may be cut short, and run again.
 func Exclude(ctx context.Context, c *client.Client, who client.Caller, dir paddock.Inode) error {
+	before, err := c.GetAttr(ctx, dir)
+	for walks := 0; err == nil; walks++ {
+		if walks == mostWalks {
+			return syscall.EAGAIN
+		}
+		if err := excludeBeneath(ctx, c, who, dir); err != nil {
+			return err
+		}
+		// The Version rises whenever a directory that is not marked yet moves beneath it, and so may have passed the walk.
+		var after api.Attr
+		if after, err = c.GetAttr(ctx, dir); err == nil && after.Version == before.Version {
+			return nil
+		}
+		before = after
+	}
+	return err
+}
+
+// mostWalks is reached only if directories keep coming in from outside, and being moved again.
+const mostWalks = 16
+
+func excludeBeneath(ctx context.Context, c *client.Client, who client.Caller, dir paddock.Inode) error {
 	for after, more := "", true; more; {
 		reply, err := c.Exclude(ctx, who, dir, after)
 		if err != nil {
 			return err
 		}
 		for _, subdirectory := range reply.Subdirectories {
-			if err := Exclude(ctx, c, who, subdirectory); err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ESTALE) {
+			if err := excludeBeneath(ctx, c, who, subdirectory); err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, syscall.ESTALE) {
 				return err
 			}
 		}

@@ -45,8 +45,9 @@ func (f *fixture) prune(n Number) {
 	for more := true; more; {
 		f.update(func(tx kv.Tx) {
 			marks := kv.ScanKeys(tx, schema.HistoryIndexOf(paddock.Control, n, n), 100)
-			if more = len(marks) > 0; more {
-				Prune(tx, marks)
+			more = len(marks) > 0
+			for _, mark := range marks {
+				Prune(tx, mark, NewestBefore(tx, paddock.Control, n))
 			}
 		})
 	}

@@ -45,7 +45,7 @@ func (r *Row) put(tx kv.Tx) *schema.Extent {
 	e := r.Extent()
 	if e != nil {
 		tx.Put(r.ReferenceKey(&e.Piece), present)
-		tx.Add(schema.HeldBy(r.Number).Key(r.Of.Partition()), int64(e.Length))
+		r.count(tx, int64(e.Length))
 	}
 	return e
 }
@@ -57,9 +57,15 @@ func (r *Row) drop(tx kv.Tx) *schema.Extent {
 	e := r.Extent()
 	if e != nil {
 		tx.Delete(r.ReferenceKey(&e.Piece))
-		tx.Add(schema.HeldBy(r.Number).Key(r.Of.Partition()), -int64(e.Length))
+		r.count(tx, -int64(e.Length))
 	}
 	return e
+}
+
+func (r *Row) count(tx kv.Tx, bytes int64) {
+	if !r.HasMoved {
+		tx.Add(schema.HeldBy(r.Number).Key(r.Of.Partition()), bytes)
+	}
 }
 
 // Repoint makes the row's extent refer to another piece.
@@ -82,10 +88,12 @@ func Holds(tx kv.Tx, p paddock.Partition, arena paddock.ArenaID, offset uint64) 
 
 // Needs is Holds for a piece that has just lost its last live extent. It is false while no snapshot is listed, and then reads nothing more.
 func Needs(tx kv.Tx, p paddock.Partition, piece *schema.Piece) bool {
-	if t, ok := tx.(*keeper); ok && t.lastSaved != nil && t.lastSaved.Piece.Arena == piece.Arena && t.lastSaved.Piece.Offset == piece.Offset {
-		return true
-	}
-	return Head(tx, p).Newest != 0 && Holds(tx, p, piece.Arena, piece.Offset)
+	return justSaved(tx, piece) || Head(tx, p).Newest != 0 && Holds(tx, p, piece.Arena, piece.Offset)
+}
+
+func justSaved(tx kv.Tx, piece *schema.Piece) bool {
+	t, ok := tx.(*keeper)
+	return ok && t.lastSaved != nil && t.lastSaved.Piece.Arena == piece.Arena && t.lastSaved.Piece.Offset == piece.Offset
 }
 
 // Repoint makes p's history refer to a copy of a piece.
@@ -101,31 +109,49 @@ func Repoint(tx kv.Tx, p paddock.Partition, from, to *schema.Piece) {
 	}
 }
 
-// maxPruneBytes bounds the old values that one transaction stores again.
-const maxPruneBytes = 1 << 20
+// Prune uses a mark in the index of a snapshot that has been deleted. It hands the row on to the snapshot before, which
+// NewestBefore has given, if that reads it. Otherwise it drops the row, and returns it.
+func Prune(tx kv.Tx, mark kv.Key, previous Number) (dropped *Row) {
+	v, ok := schema.IndexedVersion(mark)
+	var row *Row
+	if ok {
+		row = Load(tx, v)
+	}
+	if row == nil { // fsck sees to a row that is damaged
+		tx.Delete(mark)
+		return nil
+	}
+	isRead := previous > row.Born && len(kv.ScanKeys(tx, rowsOf(row.Of, previous, row.Number), 1)) == 0
+	if row.drop(tx); !isRead {
+		return row
+	}
+	row.Number = previous
+	row.put(tx)
+	return nil
+}
 
-// Prune goes through marks in the index of a snapshot that has been deleted. It hands each row on to the snapshot before,
-// if that reads it, or else drops it. It returns how many marks it has used, and the pieces of the extents that it has dropped.
-func Prune(tx kv.Tx, marks []kv.Key) (used int, released []schema.Piece) {
-	p, deleted := marks[0].Partition(), schema.SnapshotIn(marks[0])
-	previous := NewestBefore(tx, p, deleted)
-	for stored := 0; used < len(marks) && stored < maxPruneBytes; used++ {
-		v, ok := schema.IndexedVersion(marks[used])
-		var row *Row
-		if ok {
-			row = Load(tx, v)
-		}
-		if row == nil { // fsck sees to a row that is damaged
-			tx.Delete(marks[used])
-			continue
-		}
-		isRead := previous > row.Born && len(kv.ScanKeys(tx, rowsOf(row.Of, previous, deleted), 1)) == 0
-		if e := row.drop(tx); isRead {
-			row.Number, stored = previous, stored+len(row.Value)
-			row.put(tx)
-		} else if e != nil {
-			released = append(released, e.Piece)
+// mostCounted bounds the rows of one piece that CountMoved goes through.
+const mostCounted = 512
+
+// CountMoved is for a piece that no live file has, as a file or its history lets go of it. Once that file has no row of the piece,
+// the newest that are left may be those of a file from which it had moved. Their snapshot then holds the bytes.
+func CountMoved(tx kv.Tx, piece *schema.Piece, letGoBy paddock.Inode) {
+	if justSaved(tx, piece) || len(kv.ScanKeys(tx, schema.ReferencesFrom(letGoBy, piece), 1)) > 0 {
+		return
+	}
+	var newest []schema.Version
+	for _, mark := range kv.ScanKeys(tx, schema.ReferencesTo(letGoBy.Partition(), piece.Arena, piece.Offset), mostCounted) {
+		switch v := schema.ReferringVersion(mark); {
+		case len(newest) == 0 || v.Number > newest[0].Number:
+			newest = append(newest[:0], v)
+		case v.Number == newest[0].Number:
+			newest = append(newest, v)
 		}
 	}
-	return used, released
+	for _, v := range newest {
+		if row := Load(tx, v); row != nil && row.HasMoved {
+			row.HasMoved = false
+			row.put(tx)
+		}
+	}
 }

@@ -14,8 +14,10 @@ type keeper struct {
 	oneHead [1]partitionHead
 	// records has the inodes whose keys it has changed, as they were before. One that is new is nil.
 	records map[paddock.Inode]*schema.Inode
-	// lastSaved is the latest extent that it has put in history.
+	// lastSaved is the latest extent that it has put in history, and counted.
 	lastSaved *schema.Extent
+	// isMoving is set during MoveAway.
+	isMoving bool
 }
 
 type partitionHead struct {
@@ -37,6 +39,18 @@ func Unseen(tx kv.Tx) kv.Tx {
 		return t.Tx
 	}
 	return tx
+}
+
+// movedLevel is the first whose servers know OldValue.HasMoved.
+const movedLevel = 2
+
+// MoveAway deletes an extent that another file is given. No snapshot counts as holding its bytes until CountMoved.
+func MoveAway(tx kv.Tx, extent kv.Key) {
+	if t, ok := tx.(*keeper); ok {
+		t.isMoving = true
+		defer func() { t.isMoving = false }()
+	}
+	tx.Delete(extent)
 }
 
 func (t *keeper) headOf(p paddock.Partition) schema.SnapshotHead {
@@ -100,7 +114,8 @@ func (t *keeper) save(k kv.Key, value []byte, isDelete bool) {
 	case len(rows) == 0:
 		if old := t.Tx.Get(k); old != nil || !isDelete {
 			row := Row{schema.Version{Of: k, Number: reader}, schema.OldValue{Born: after, Value: old}}
-			if e := row.put(t.Tx); e != nil {
+			row.HasMoved = t.isMoving && schema.LevelOf(t.Tx, k.Partition()) >= movedLevel
+			if e := row.put(t.Tx); e != nil && !row.HasMoved {
 				t.lastSaved = e
 			}
 		}
@@ -137,3 +152,5 @@ func (t *keeper) Prefetch(keys []kv.Key) { kv.Prefetch(t.Tx, keys) }
 func (t *keeper) ScanKeys(r kv.Range, limit int) []kv.Key { return kv.ScanKeys(t.Tx, r, limit) }
 
 func (t *keeper) Weight() int { return kv.Weight(t.Tx) }
+
+func (t *keeper) PeekRange(r kv.Range, limit int) []kv.Pair { return kv.PeekRange(t.Tx, r, limit) }

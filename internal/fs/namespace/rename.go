@@ -144,7 +144,7 @@ func (c *Call) mayEnter(from, to place, n node) error {
 	if from.dir.id == to.dir.id {
 		return c.Headroom.admit(1)
 	}
-	return firstOf(n.mayLeaveScratch(to.dir), c.Headroom.admit(1))
+	return firstOf(n.mayLeaveScratch(c.Tx, to.dir), c.Headroom.admit(1))
 }
 
 // checkNoLoop refuses to move a directory beneath itself. It reads every

@@ -18,6 +18,7 @@ import (
 
 // passToHolder is bury for a piece that history needs.
 func passToHolder(tx kv.Tx, p paddock.Partition, piece *schema.Piece, owner *schema.Owner) {
+	history.CountMoved(tx, piece, owner.Inode)
 	holder := node{schema.PieceHolder(p, piece, 0), &schema.Inode{Mode: syscall.S_IFREG}}
 	for attempt := byte(1); tx.Get(schema.InodeKey(holder.id)) != nil; attempt++ {
 		holder.id = schema.PieceHolder(p, piece, attempt)
@@ -31,21 +32,28 @@ func passToHolder(tx kv.Tx, p paddock.Partition, piece *schema.Piece, owner *sch
 	tx.Add(schema.InodeCount.Key(p), 1)
 }
 
-// Prune is history.Prune, and lets go of the pieces that history no longer has.
-func Prune(tx kv.Tx, marks []kv.Key) (used int) {
-	used, released := history.Prune(tx, marks)
-	p := marks[0].Partition()
-	for _, piece := range released {
-		owner := schema.Decoded[schema.Owner](tx.Get(schema.OwnerKey(p, piece.Arena, piece.Offset)))
-		switch {
-		case owner == nil || history.Holds(tx, p, piece.Arena, piece.Offset):
-		case schema.IsPieceHolder(owner.Inode):
-			FreeHolder(tx, owner.Inode)
-		case owner.IsWorthSplitting():
-			putOwner(tx, p, &piece, owner)
-		}
+// Prune is history.Prune, and lets go of a piece that history no longer has.
+func Prune(tx kv.Tx, mark kv.Key, previous history.Number) {
+	dropped := history.Prune(tx, mark, previous)
+	if dropped == nil {
+		return
 	}
-	return used
+	e, p := dropped.Extent(), mark.Partition()
+	if e == nil {
+		return
+	}
+	owner := schema.Decoded[schema.Owner](tx.Get(schema.OwnerKey(p, e.Piece.Arena, e.Piece.Offset)))
+	if owner == nil {
+		return
+	}
+	switch isNeeded, isLive := history.Holds(tx, p, e.Piece.Arena, e.Piece.Offset), !schema.IsPieceHolder(owner.Inode); {
+	case isNeeded && !isLive:
+		history.CountMoved(tx, &e.Piece, schema.Number[paddock.Inode](dropped.Of, 0))
+	case !isLive:
+		FreeHolder(tx, owner.Inode)
+	case !isNeeded && owner.IsWorthSplitting():
+		putOwner(tx, p, &e.Piece, owner)
+	}
 }
 
 // FreeHolder frees a file that has held a piece for history. One that is damaged is left for fsck.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/fs/history"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 )
@@ -307,7 +308,7 @@ func (n node) extentsOfPiece(tx kv.Tx, first *schema.Extent) (parts []*schema.Ex
 
 func (n node) givePiece(tx kv.Tx, heir node, parts []*schema.Extent) {
 	for _, e := range parts {
-		tx.Delete(schema.ExtentKey(n.id, e.End()))
+		history.MoveAway(tx, schema.ExtentKey(n.id, e.End()))
 		heir.putExtent(tx, e)
 		n.Allocated -= min(uint64(e.Length), n.Allocated)
 		heir.Allocated += uint64(e.Length)

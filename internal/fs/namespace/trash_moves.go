@@ -9,6 +9,7 @@ import (
 // moveEntry is putEntry for a node that has left another place. A policy that is being handed down from above that place
 // goes by names, and may now miss the node. So SetTrash must wait for the node's own.
 func (c *Call) moveEntry(from, to place, n node) {
+	c.moveInScratch(from.dir, to.dir, n)
 	had := n.TrashState().Keep
 	if c.putEntry(to, n); n.IsDir() && n.TrashState().Keep != had && c.awaitsPolicy(from.dir) {
 		c.handDownThoroughly(n)

@@ -45,6 +45,8 @@ type OldValue struct {
 	Born SnapshotNumber
 	// Value is empty if the key was absent.
 	Value []byte
+	// HasMoved marks an extent whose bytes another file still has, or a later snapshot. It needs level 2.
+	HasMoved bool
 }
 
 // A SnapshotSchedule takes a snapshot in each period, and keeps the last few of its own.
@@ -99,10 +101,15 @@ func PruneKey(p paddock.Partition, n SnapshotNumber) kv.Key { return Prunes.key(
 // SnapshotScheduleKey names the SnapshotSchedule.
 func SnapshotScheduleKey() kv.Key { return SnapshotSchedules.key(paddock.Control, "") }
 
-// HeldBy is the counter of the length of the extents in a snapshot's history rows.
+// HeldBy is the counter of the length of the extents in a snapshot's history rows, but for those that have moved.
 func HeldBy(n SnapshotNumber) Counter {
-	return Counter("held by " + strconv.FormatUint(uint64(n), 10))
+	return heldBy + Counter(strconv.FormatUint(uint64(n), 10))
 }
+
+const heldBy Counter = "held by "
+
+// HeldCounters returns the keys of all p's HeldBy.
+func HeldCounters(p paddock.Partition) kv.Range { return kv.Prefix(heldBy.Key(p)) }
 
 // A Version names one history row.
 type Version struct {
@@ -156,6 +163,11 @@ func HistoryIndexOf(p paddock.Partition, from, through SnapshotNumber) kv.Range 
 // ReferencesTo returns the marks of p's history rows that have an extent of the piece.
 func ReferencesTo(p paddock.Partition, arena paddock.ArenaID, offset uint64) kv.Range {
 	return kv.Prefix(PieceReferences.key(p, "", uint64(arena), offset))
+}
+
+// ReferencesFrom returns those of ReferencesTo whose rows are of one file.
+func ReferencesFrom(id paddock.Inode, piece *Piece) kv.Range {
+	return kv.Prefix(PieceReferences.key(id.Partition(), "", uint64(piece.Arena), piece.Offset, uint64(id)))
 }
 
 // ReferenceKey names the mark of a row that has an extent of the piece.

@@ -14,10 +14,11 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *OldValue) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, uint64(z.Born))
 	o = msgp.AppendBytes(o, z.Value)
+	o = msgp.AppendBool(o, z.HasMoved)
 	return
 }
 
@@ -66,6 +67,14 @@ func (z *OldValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HasMoved, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasMoved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -80,7 +89,7 @@ func (z *OldValue) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *OldValue) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Value)
+	s = 1 + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Value) + msgp.BoolSize
 	return
 }
 

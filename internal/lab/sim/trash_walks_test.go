@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -90,5 +91,29 @@ func TestARestoreFindsADirectoryThatIsRenamedMeanwhile(t *testing.T) {
 			t.Errorf("it gave %+v", result)
 		}
 		c.expectBytes(a, "show/final/frame", contentOf("show/wip/frame"))
+	})
+}
+
+func TestAServersPartitionsShareTheInquiryThatExpiryNeeds(t *testing.T) {
+	shape := Usual()
+	shape.Partitions = 32
+	scenario(t, shape, func(c *Cluster, a, _ *Mount) {
+		const seconds = 10
+		c.setTrash(a, ".", time.Second)
+		var dirs []string
+		for n := range shape.Partitions {
+			dirs = append(dirs, fmt.Sprint("shot", n))
+		}
+		c.mkdirs(dirs...)
+		asked := c.overhear("reclaim.Renewal")
+		for began := time.Now(); time.Since(began) < seconds*time.Second; time.Sleep(time.Second / 2) {
+			for _, dir := range dirs {
+				c.Must(errors.Join(a.WriteFile(dir+"/lock", []byte("x")), a.Unlink(dir+"/lock")))
+			}
+		}
+		if calls := len(asked()); calls == 0 || calls > 60*shape.Meta*seconds {
+			t.Errorf("the servers asked %d times in %d s", calls, seconds)
+		}
+		c.Await("the trash is empty", time.Minute, func() bool { return len(c.trashed(a)) == 0 })
 	})
 }

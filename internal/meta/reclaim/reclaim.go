@@ -52,6 +52,7 @@ type reclaimer struct {
 	absent     absentees
 	candidates *candidates
 	discards   wait.Batcher[*DeadRequest]
+	inquiries  wait.Batcher[*reckoning]
 	// sweeping admits the sweeps that may be at work, and recounting one recount.
 	sweeping, recounting chan struct{}
 	// sweeper is nil unless this server leads the control partition.
@@ -76,6 +77,7 @@ func Start(config Config) {
 	r := &reclaimer{store: config.Store, lookout: config.Lookout, pool: config.Pool, server: config.Server, log: config.Log, candidates: newCandidates()}
 	r.sweeping, r.recounting = make(chan struct{}, sweepsAtOnce), make(chan struct{}, 1)
 	r.discards = wait.Batcher[*DeadRequest]{Pause: discardPause, Most: batchesPerDiscard, Do: r.discardTogether}
+	r.inquiries = wait.Batcher[*reckoning]{Pause: time.Duration(r.store.Partitions()) * inquiryPause, Do: r.inquire}
 	r.absent.until = map[string]time.Time{}
 	r.whole, _ = lru.New[paddock.ArenaID, map[string]uint64](1 << 12) // fails only for a size below 1
 	r.metrics = metrics{

@@ -3,6 +3,7 @@ package reclaim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/namespace"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/job"
 	"github.com/paddockfs/paddock/internal/wait"
 )
 
@@ -31,10 +33,12 @@ func (r *reclaimer) expireTrash(term context.Context, p paddock.Partition) {
 	t, news := &trashTerm{}, r.lookout.follow(term, r.store, p, schema.TrashEntries).stirred
 	r.trashTerms.Store(p, t)
 	defer r.trashTerms.CompareAndDelete(p, t)
+	j := job.Begin(term, r.lookout.Jobs, job.Config[schema.TrashLink]{Doing: "expire the trash", Partition: p, Name: nameOfEntry})
+	defer j.End()
 	for term.Err() == nil {
-		summary, rest, err := r.passOverTrash(term, p)
+		summary, rest, err := r.passOverTrash(term, j)
 		if err != nil {
-			r.trouble(term, "go through the trash", err)
+			j.Note(err, everyEntry)
 			wait.For(term, trashRest)
 			continue
 		}
@@ -50,9 +54,20 @@ func (r *reclaimer) expireTrash(term context.Context, p paddock.Partition) {
 	}
 }
 
+// everyEntry is the item for a failure of a whole pass.
+var everyEntry schema.TrashLink
+
+func nameOfEntry(link schema.TrashLink) string {
+	if link == everyEntry {
+		return "every entry"
+	}
+	return fmt.Sprintf("%q in directory %d", link.Name, link.Dir)
+}
+
 // passOverTrash drops the entries that have expired, and sums up what is left.
-func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition) (_ *TrashSummary, rest time.Duration, _ error) {
-	snapshot, err := r.store.Snapshot(ctx, p)
+func (r *reclaimer) passOverTrash(ctx context.Context, j *job.Job[schema.TrashLink]) (_ *TrashSummary, rest time.Duration, _ error) {
+	p := j.Partition
+	snapshot, err := r.store.SnapshotAfter(ctx, schema.TrashEntries.In(p))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -68,15 +83,13 @@ func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition) (_ *
 		links := batch
 		batch = nil
 		dropping.Go(func() error {
-			stuck.Add(r.dropFromTrash(ctx, p, links))
+			stuck.Add(r.dropFromTrash(ctx, j, links))
 			return nil
 		})
 	}
-	agreed := sync.OnceValue(func() int64 {
-		agreed, err := r.expiryTime(ctx, view, p, now)
-		if err != nil {
-			r.trouble(ctx, "expire the trash", err)
-		}
+	var unagreed error
+	agreed := sync.OnceValue(func() (agreed int64) {
+		agreed, unagreed = r.expiryTime(ctx, view, p)
 		return agreed
 	})
 	renewal := schema.ReadRenewal(view, p, now)
@@ -86,7 +99,7 @@ func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition) (_ *
 		link, entry := schema.TrashLinkOf(rows.Key()), schema.Decoded[schema.TrashEntry](rows.Value())
 		switch {
 		case entry == nil || link.Key() != rows.Key(): // it is left for the checker
-		case hasPassed(renewal.End(link.Deleted, entry.Expires)):
+		case !j.IsAside(link) && hasPassed(renewal.End(link.Deleted, entry.Expires)):
 			batch = append(batch, link)
 		default:
 			kept.add(ctx, link, entry)
@@ -97,30 +110,19 @@ func (r *reclaimer) passOverTrash(ctx context.Context, p paddock.Partition) (_ *
 	}
 	flush()
 	dropping.Wait()
+	j.Note(unagreed, everyEntry)
+	j.Retain(func(link schema.TrashLink) bool { return link == everyEntry || view.Get(link.Key()) != nil })
 	summary := &TrashSummary{Entries: kept.sum.Entries + stuck.Load(), Bytes: kept.sum.Bytes}
 	return summary, time.Duration(summary.Entries+farReadCost*kept.farReads) * restPerEntry, errors.Join(rows.Close(), ctx.Err())
 }
 
 // dropFromTrash returns how many of the entries are left for the next pass.
-func (r *reclaimer) dropFromTrash(term context.Context, p paddock.Partition, links []schema.TrashLink) (left uint64) {
-	if len(links) == 0 {
-		return 0
-	}
+func (r *reclaimer) dropFromTrash(term context.Context, j *job.Job[schema.TrashLink], links []schema.TrashLink) (left uint64) {
 	ctx, cancel := context.WithTimeout(term, trashTimeout)
 	defer cancel()
-	err := r.store.Update(striking(ctx, schema.TrashEntries), p, func(tx kv.Tx) error {
-		now := time.Now().UnixNano()
-		for _, link := range links {
-			namespace.DropFromTrash(tx, link, now)
-		}
-		return nil
-	})
-	switch half := len(links) / 2; {
-	case err == nil:
-		return 0
-	case half > 0 && !paddock.Transient(err): // one damaged inode must not keep the others
-		return r.dropFromTrash(term, p, links[:half]) + r.dropFromTrash(term, p, links[half:])
-	}
-	r.trouble(term, "drop a trash entry", err)
-	return uint64(len(links))
+	undone := j.Update(striking(ctx, schema.TrashEntries), r.store, links, kv.Weighed(func(tx kv.Tx, link schema.TrashLink) bool {
+		namespace.DropFromTrash(tx, link, time.Now().UnixNano())
+		return true
+	}))
+	return uint64(len(undone))
 }

@@ -76,16 +76,33 @@ func hasBeenOut(tx kv.Tx, p paddock.Partition, agreed int64) bool {
 	return served != 0 && agreed-served > int64(outageAfter)
 }
 
-// expiryTime returns the time by which the entries in a view of p, taken at now, may expire. It is zero while a renewal is due.
-func (r *reclaimer) expiryTime(ctx context.Context, view kv.Tx, p paddock.Partition, now int64) (int64, error) {
+// inquiryPause, times the partitions, is the least time between a server's inquiries. Each asks every partition, so their cost does not grow with the number.
+const inquiryPause = 20 * time.Millisecond
+
+// A reckoning is what an inquiry finds: a time that most clocks have reached, and the latest renewal in any partition by then.
+type reckoning struct{ agreed, renewed int64 }
+
+// inquire answers all the partitions that have waited for it.
+func (r *reclaimer) inquire(ctx context.Context, answers []*reckoning) error {
+	now := time.Now().UnixNano()
 	agreed, err := r.agreedTime(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	renewed, err := r.latestRenewal(ctx, min(agreed, now))
-	if err != nil || renewed == schema.Undated {
+	for _, answer := range answers {
+		*answer = reckoning{agreed, renewed}
+	}
+	return err
+}
+
+// expiryTime returns the time by which the entries in a view of p may expire. It is zero while a renewal is due.
+func (r *reclaimer) expiryTime(ctx context.Context, view kv.Tx, p paddock.Partition) (int64, error) {
+	var found reckoning
+	if err := r.inquiries.Join(ctx, &found); err != nil || found.renewed == schema.Undated {
 		return 0, err
 	}
+	agreed, renewed := found.agreed, found.renewed
 	if renewed <= schema.TrashRenewedAt.Read(view, p) {
 		return agreed, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"syscall"
@@ -23,7 +24,7 @@ import (
 )
 
 const (
-	// MaxSnapshots bounds the list, which one reply carries.
+	// MaxSnapshots is the length of the list at which no more are taken by hand. The schedule goes on, so one reply must carry MaxKept more.
 	MaxSnapshots = 1000
 	// changePatience bounds one attempt to change the list, which needs every partition.
 	changePatience = 10 * time.Second
@@ -106,7 +107,7 @@ func (k *keeper) take(tx kv.Tx, floor history.Number, isSalvaged bool, record sc
 		return nil
 	case at >= 0:
 		return fmt.Errorf("there is a snapshot called %q already: %w", record.Name, syscall.EEXIST)
-	case len(listed) >= MaxSnapshots:
+	case len(listed) >= MaxSnapshots && !record.Scheduled:
 		return fmt.Errorf("there are %d snapshots, which is the most; delete one first: %w", len(listed), syscall.ENOSPC)
 	case isSalvaged:
 		return errSalvaged
@@ -168,8 +169,13 @@ func (k *keeper) list(ctx context.Context, _ *wire.Empty) (*Listing, error) {
 
 func shareOf(tx kv.Tx, p paddock.Partition) Listing {
 	share := Listing{Snapshots: listedIn(tx, p), Pruning: len(tx.Scan(schema.Prunes.In(p), 1)) > 0}
+	// One scan, since a round trip for each snapshot would outlast the schedule's period.
+	held := map[kv.Key][]byte{}
+	for _, counter := range kv.PeekRange(tx, schema.HeldCounters(p), math.MaxInt) {
+		held[counter.Key] = counter.Value
+	}
 	for i, s := range share.Snapshots {
-		share.Snapshots[i].HeldBytes = uint64(max(kv.Counter(kv.Peek(tx, schema.HeldBy(s.Number).Key(p))), 0))
+		share.Snapshots[i].HeldBytes = uint64(max(kv.Counter(held[schema.HeldBy(s.Number).Key(p)]), 0))
 	}
 	if p == paddock.Control {
 		share.Schedule = scheduleIn(tx)

@@ -11,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/history"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
+	"github.com/paddockfs/paddock/internal/meta/job"
 	"github.com/paddockfs/paddock/internal/net/wire"
 )
 
@@ -97,6 +98,8 @@ func choreIn(tx kv.Tx) chore {
 
 func (k *keeper) followSchedule(term context.Context) {
 	defer k.overdue.Set(0)
+	j := job.Begin(term, k.Lookout.Jobs, job.Config[string]{Doing: "follow the schedule of snapshots", Name: func(item string) string { return item }})
+	defer j.End()
 	for term.Err() == nil {
 		var next chore
 		var isPaused bool
@@ -110,9 +113,10 @@ func (k *keeper) followSchedule(term context.Context) {
 		if k.overdue.Set(0); err != nil || isPaused {
 			k.overdue.Set(1)
 		}
-		if err != nil {
-			k.trouble(term, "follow the schedule of snapshots", err)
-			continue
+		if j.Note(err, "the next one"); paddock.Transient(err) {
+			next.rest = troubleRest
+		} else if err != nil {
+			next.rest = 10 * troubleRest
 		}
 		select {
 		case <-time.After(next.rest):

@@ -44,7 +44,9 @@ type Config struct {
 type keeper struct {
 	Config
 	// changing holds a value while the list is being changed, so that two changes do not spoil each other in every partition.
-	changing    chan struct{}
+	changing chan struct{}
+	// pruning holds a value while a partition is pruned on a disk that is nearly full.
+	pruning     chan struct{}
 	rescheduled wait.Bell
 	// places has where directories were, which never changes.
 	places  *lru.Cache[pastInode, schema.Link]
@@ -53,7 +55,7 @@ type keeper struct {
 
 // Start gives the store these duties.
 func Start(config Config) {
-	k := &keeper{Config: config, changing: make(chan struct{}, 1), rescheduled: wait.NewBell()}
+	k := &keeper{Config: config, changing: make(chan struct{}, 1), pruning: make(chan struct{}, 1), rescheduled: wait.NewBell()}
 	k.places, _ = lru.New[pastInode, schema.Link](1 << 16) // fails only for a size below 1
 	k.overdue = promauto.With(config.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "paddock_snapshot_overdue", Help: "1 while the schedule is paused, or cannot take or expire a snapshot. The leader of the control partition reports it."})
@@ -92,15 +94,4 @@ func (k *keeper) leads(p paddock.Partition) error {
 		return paddock.ErrNotLeader
 	}
 	return nil
-}
-
-// trouble logs a failure, and waits before the work is tried again.
-func (k *keeper) trouble(ctx context.Context, doing string, err error) {
-	if paddock.Transient(err) || ctx.Err() != nil {
-		k.Log.Debug("could not "+doing, "error", err)
-		wait.For(ctx, troubleRest)
-	} else {
-		k.Log.Warn("could not "+doing, "error", err)
-		wait.For(ctx, 10*troubleRest)
-	}
 }

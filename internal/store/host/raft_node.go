@@ -85,8 +85,8 @@ type node struct {
 	routes atomic.Pointer[route.Map]
 	full   atomic.Bool
 	// spareBytes is the disk's room beyond twice its reserve. WantsRoom is rung while there is none.
-	spareBytes atomic.Int64
-	wantsRoom  wait.Bell
+	spareBytes, reserveBytes atomic.Int64
+	wantsRoom                wait.Bell
 	// catchUpBytes is how much more of committed entries the replicas may take for now.
 	catchUpBytes atomic.Int64
 	// wantedPatience is as in a report.
@@ -281,7 +281,11 @@ func (n *node) tick() {
 		if slot.group != nil {
 			slot.group.tick()
 		}
-		slot.cramped.Store(n.isCramped(p))
+		cramped := n.isCramped(p)
+		if cramped {
+			slot.leastFree.Store(n.leastFree(p))
+		}
+		slot.cramped.Store(cramped)
 		if n.started && !slot.reopening {
 			n.followRoster(p)
 		}

@@ -22,6 +22,8 @@ type slot struct {
 	seen    atomic.Pointer[sighting]
 	term    atomic.Pointer[Term]
 	cramped atomic.Bool
+	// leastFree counts only while it is cramped.
+	leastFree atomic.Int64
 	// hashing is that of the last comparison.
 	hashing atomic.Pointer[hashing]
 

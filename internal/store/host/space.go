@@ -42,6 +42,7 @@ func (n *node) watchSpace() error {
 			flushedAt = time.Now()
 		}
 		if total > 0 {
+			n.reserveBytes.Store(reserve)
 			n.spareBytes.Store(free - 2*reserve)
 		}
 		pause, catchUpBytes := time.Second, int64(math.MaxInt64)
@@ -130,3 +131,19 @@ func (n *node) isCramped(p paddock.Partition) bool {
 	}
 	return false
 }
+
+// leastFree returns about what is free on the fullest of p's disks that are nearly full. A peer reports what it has beyond its reserves, which are taken to be like ours.
+func (n *node) leastFree(p paddock.Partition) int64 {
+	spare, reserve := int64(0), n.reserveBytes.Load()
+	for _, id := range n.roster.Placement[p] {
+		if peer := n.peer(id); id == n.self && n.full.Load() {
+			spare = min(spare, n.spareBytes.Load())
+		} else if peer != nil && peer.up && peer.report.Full {
+			spare = min(spare, peer.report.SpareBytes)
+		}
+	}
+	return max(spare+2*reserve, reserve/64, 1<<20)
+}
+
+// LeastFree is for a partition that is Cramped. It returns about how many bytes are free on the fullest disk that holds it.
+func (h *Host) LeastFree(p paddock.Partition) int64 { return h.node.Load().slots[p].leastFree.Load() }

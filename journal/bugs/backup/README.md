@@ -1,5 +1,9 @@
 # Bugs: backup
 
+- [Scratch went by one directory and by names](bug-scratch-went-by-one-directory.md)
+- [A snapshot counted bytes that the trash had](bug-a-snapshot-counted-bytes-of-the-trash.md)
+- [The schedule of snapshots stopped at the limit](bug-the-schedule-stopped-at-the-limit.md)
+- [Pruning took the last of a metadata disk](bug-pruning-took-the-last-of-a-disk.md)
 - [A backup that copied the block servers first lost the files that compaction had moved](bug-a-backup-of-block-servers-lacked-moved-files.md)
 - [Metadata servers that started on a backup before any block server lost moved files](bug-a-backup-that-started-first-lost-moved-files.md)
 - [A crash loop spoiled the restore that followed it](bug-a-crash-loop-spoiled-a-restore.md)

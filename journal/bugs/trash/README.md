@@ -1,5 +1,6 @@
 # Bugs: trash
 
+- [Expiry asked every partition for each partition](bug-expiry-asked-every-partition-for-each.md)
 - [`trash set` never returned on a busy farm](bug-trash-set-never-returned-on-a-busy-farm.md)
 - [A very deep tree stopped the trash's commands](bug-a-deep-tree-stopped-the-trash.md)
 - [A delete into the trash gave up the server that had the only copy](bug-a-delete-gave-up-a-lost-server.md)
@@ -41,5 +42,4 @@
 
 ## Open
 
-- [`snapshot exclude` misses a directory that is renamed meanwhile](open-exclude-misses-a-renamed-directory.md)
 - [The trash's expiry costs the square of the partitions](open-expiry-costs-the-square-of-the-partitions.md)
