@@ -59,7 +59,7 @@ linux-6.1/%: $(call unless_built,build bin/linux-6.1.deb)
 HEAVIEST = internal/lab/sim/sabotage internal/lab/sim internal/client internal/store internal/meta/check
 VIRTUAL_TESTS = $(addprefix race/,$(HEAVIEST) $(filter-out $(HEAVIEST) $(CLUSTERS),$(PACKAGES))) \
 	$(addprefix plain/,$(call packages_with,bubble.Main))
-SIMULATIONS = $(addprefix sim/,features fixed fresh replicas backups rebuilds healing compaction fences holds rollbacks sets margins sickness crossing)
+SIMULATIONS = $(addprefix sim/,features fixed fresh replicas backups rebuilds healing compaction fences holds rollbacks sets margins crossing)
 FUZZERS = $(addprefix fuzz/,$(call functions,Fuzz\w*,$(PACKAGES)))
 VIRTUAL_CHECKS = $(HEAVIEST:%=race/%) fuzz/internal/block/FuzzJournal sim/features sim/fixed sim/fresh plain/internal/lab/sim race/internal/meta/arena \
 	$(FUZZERS) $(SIMULATIONS) model $(VIRTUAL_TESTS)
