@@ -176,3 +176,10 @@ func (t *term) isBeingHealed(id paddock.ArenaID) bool {
 	defer t.mu.Unlock()
 	return t.healer.running[jobID{arena: id}] != nil
 }
+
+// isGoingWell reports whether a job has the arena, and the last did not fail.
+func (t *term) isGoingWell(id paddock.ArenaID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.healer.running[jobID{arena: id}] != nil && t.healer.failed[id].err == nil
+}

@@ -162,7 +162,7 @@ func (p *pass) planArena(a stored, servers roll) {
 	if a.record == nil {
 		return
 	}
-	short, hasGoodCopy, atRisk := isShort(a.record, p.Copies), false, isUnhealed(a.record, servers, p.Copies)
+	short, hasGoodCopy, atRisk := isShort(a.record, p.Copies), false, isUnhealed(p.butForMove(a, servers), servers, p.Copies)
 	for _, c := range a.record.Copies {
 		m := servers(c.Server)
 		p.placed[m.name] = true
@@ -189,6 +189,18 @@ func (p *pass) planArena(a stored, servers roll) {
 		t.atRisk = atRisk
 		p.tasks = append(p.tasks, *t)
 	}
+}
+
+// butForMove returns the record without the traces of a move that is going well, since the old copy stays until the new one is proved.
+func (p *pass) butForMove(a stored, servers roll) *schema.Arena {
+	record := *a.record
+	record.Copies = slices.DeleteFunc(slices.Clone(record.Copies), func(c schema.Copy) bool { return c.State == schema.Filling })
+	old, unproved := record.In(schema.Missed), record.In(schema.Unproved)
+	if len(old) == 1 && len(unproved) == 1 && servers(old[0]).whole() && p.isGoingWell(a.id) {
+		record.Copies = slices.DeleteFunc(record.Copies, func(c schema.Copy) bool { return c.State == schema.Missed })
+		record.CopyOn(unproved[0]).State = schema.Whole
+	}
+	return &record
 }
 
 // planDamaged leaves a record that does not decode for fsck. It might list any server, so none

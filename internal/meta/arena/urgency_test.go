@@ -269,9 +269,12 @@ func TestArenasAtRiskAreCountedDuringADrain(t *testing.T) {
 		f.awaitHealth()
 		f.expect(f.setState("block1", schema.Draining), nil)
 		time.Sleep(7 * time.Second)
-		before, mend := f.status().AtRiskArenas, f.net.Isolate("block4")
-		f.within(grace/2, "they are counted", func() bool { return f.status().AtRiskArenas >= before+len(others) })
+		if s := f.status(); s.AtRiskArenas > 0 {
+			f.Errorf("those that are moving have all their copies, and the status is %+v", s)
+		}
+		mend := f.net.Isolate("block4")
+		f.within(grace/2, "they are counted", func() bool { return f.status().AtRiskArenas >= len(others) })
 		mend()
-		f.within(grace/2, "they are counted no more", func() bool { return f.status().AtRiskArenas <= before })
+		f.within(grace/2, "they are counted no more", func() bool { return f.status().AtRiskArenas == 0 })
 	})
 }
