@@ -71,6 +71,8 @@ type ListTrashReply struct {
 	Withholds bool
 	// An older format may have deleted from it with its trash off, unrecorded. Whatever that format deleted by DoubtedThrough may have gone with those.
 	DoubtedThrough int64
+	// Departures rises with each rename of a subdirectory that has trash or subdirectories of its own. It is zero before level 2.
+	Departures int64
 }
 
 // A TrashEntry describes what was deleted.

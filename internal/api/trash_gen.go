@@ -100,8 +100,8 @@ func (z *DeletedDir) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListTrashReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Entries)))
 	for za0001 := range z.Entries {
 		o, err = z.Entries[za0001].MarshalMsg(o)
@@ -126,6 +126,7 @@ func (z *ListTrashReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ExpiredBeside)
 	o = msgp.AppendBool(o, z.Withholds)
 	o = msgp.AppendInt64(o, z.DoubtedThrough)
+	o = msgp.AppendInt64(o, z.Departures)
 	return
 }
 
@@ -295,6 +296,14 @@ func (z *ListTrashReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Departures, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Departures")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -313,7 +322,7 @@ func (z *ListTrashReply) Msgsize() (s int) {
 	for za0001 := range z.Entries {
 		s += z.Entries[za0001].Msgsize()
 	}
-	s += 1 + msgp.StringPrefixSize + len(z.Last.Name) + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size + 1 + msgp.StringPrefixSize + len(z.RestoredFrom.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size
+	s += 1 + msgp.StringPrefixSize + len(z.Last.Name) + msgp.Int64Size + msgp.DurationSize + msgp.Int64Size + 1 + msgp.StringPrefixSize + len(z.RestoredFrom.Name) + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -154,8 +154,18 @@ func (Trash) List(dir string, request api.ListTrashRequest) (*api.ListTrashReply
 		return nil, err
 	}
 	defer opened.Close()
+	return trashDir{opened}.List(request)
+}
+
+func (d trashDir) List(request api.ListTrashRequest) (*api.ListTrashReply, error) {
 	reply := &api.ListTrashReply{}
-	return reply, askIoctl(opened, listTrashIoctl, &request, reply)
+	return reply, askIoctl(d.File, listTrashIoctl, &request, reply)
+}
+
+func (d trashDir) Inode() (uint64, error) {
+	var stat unix.Stat_t
+	err := unix.Fstat(int(d.Fd()), &stat)
+	return stat.Ino, err
 }
 
 func askIoctl(dir *os.File, command uintptr, request, reply wire.Message) error {

@@ -25,6 +25,8 @@ var (
 type Dir interface {
 	// Purge carries out an order until it is done or pauses. The report counts what was freed even if there is an error.
 	Purge(order api.PurgeOrder) (api.PurgeReport, error)
+	List(request api.ListTrashRequest) (*api.ListTrashReply, error)
+	Inode() (uint64, error)
 	Subdirectories() ([]string, error)
 	// Open follows no symbolic link, and fails with ErrMountPoint at one of those.
 	Open(name string) (Dir, error)

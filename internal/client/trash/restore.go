@@ -28,6 +28,7 @@ var (
 	ErrOtherPermissions = errors.New("a directory above it has been made again, with other owners or permissions")
 	ErrThinned          = errors.New("the trash no longer has all that was deleted from it")
 	ErrWithheld         = errors.New("you may not restore all that was deleted from it")
+	ErrMoving           = errors.New("directories keep being renamed there, and one may have been missed; run this again")
 )
 
 // Options narrow what Restore puts back.
@@ -64,6 +65,10 @@ type restoration struct {
 	doubted          map[string]int64
 	// filled has the inodes of the directories that kept their paths while they were filled.
 	filled map[uint64]bool
+	// top is the inode of the target, if that is a directory.
+	top uint64
+	// slipped has the paths of those that were restored, and were gone from there before they were filled.
+	slipped []string
 }
 
 // Restore puts back the newest version of a path, and of every name that is missing below it. It replaces nothing.
@@ -72,8 +77,8 @@ func Restore(ctx context.Context, fs Filesystem, at string, options Options) (Re
 	r := &restoration{walk: walk{fs: fs}, since: options.Since, result: Result{Left: map[string]error{}},
 		oldest: math.MaxInt64, expired: map[string]int64{}, oldestUnrecorded: math.MaxInt64, doubted: map[string]int64{}, filled: map[uint64]bool{}}
 	err := r.run(ctx, func() error { return r.begin(at, options) })
-	if err == nil && len(r.filled) > 0 {
-		err = r.run(ctx, func() error { return r.fillMissed(r.target) })
+	if err == nil && (r.top != 0 || len(r.slipped) > 0) {
+		err = r.fillMissed(ctx)
 	}
 	for dir, beside := range r.expired {
 		if r.oldest <= beside {
@@ -100,28 +105,84 @@ func (r *restoration) run(ctx context.Context, work func() error) error {
 	return r.filling.Wait()
 }
 
-// fillMissed goes through the live tree again. A walk goes by names, and so misses a directory that is renamed meanwhile.
-// It does so only once, since a tree that is in use always has new ones.
-func (r *restoration) fillMissed(at string) error {
-	names, err := r.fs.Subdirectories(at)
-	if err = unlessOutOfSight(at, err); err != nil {
-		return err
-	}
-	for _, name := range names {
-		below := path.Join(at, name)
-		inode, err := r.fs.Inode(below)
-		r.mu.Lock()
-		wasFilled, wasLeft := r.filled[inode], r.result.Left[below] != nil
-		r.mu.Unlock()
-		switch {
-		case err != nil:
-			err = unlessOutOfSight(below, err)
-		case wasFilled:
-			err = r.beside(func() error { return r.fillMissed(below) })
-		case !wasLeft:
-			err = r.put(below, nil, false)
-		}
+// mostCensuses is reached only while directories that have trash, or subdirectories, keep being renamed.
+const mostCensuses = 6
+
+// fillMissed fills the directories that were renamed past the first walk. It owes that to all that one complete census finds, and not
+// to those that come later, since a tree that is in use always has new ones. If it cannot be sure of them, it names where.
+func (r *restoration) fillMissed(ctx context.Context) error {
+	var owed map[uint64]counted
+	var unsure []string
+	known := departures{}
+	for range mostCensuses {
+		r.slipped = nil
+		found, err := walk{ctx, r.fs}.takeCensus(r.target)
 		if err != nil {
+			return err
+		}
+		if _, isThere := found[r.top]; !isThere {
+			unsure = []string{r.target}
+			break
+		}
+		unsure = known.update(found)
+		r.dropSettled(found)
+		if owed != nil {
+			maps.DeleteFunc(found, func(inode uint64, _ counted) bool { return owed[inode].path == "" })
+		}
+		if err := r.run(ctx, func() error { return r.fillEach(found) }); err != nil {
+			return err
+		}
+		if len(unsure) == 0 {
+			owed = found
+		}
+		r.dropSettled(owed)
+		for _, dir := range owed {
+			unsure = append(unsure, dir.path)
+		}
+		if len(r.slipped) > 0 {
+			owed, unsure = nil, append(unsure, r.slipped...)
+		} else if owed != nil && len(owed) == 0 {
+			return nil
+		}
+	}
+	for _, at := range unsure {
+		r.leave(at, ErrMoving)
+	}
+	return nil
+}
+
+// dropSettled takes out the directories that have been filled, and the others that lie at or below one that has been given up.
+func (r *restoration) dropSettled(dirs map[uint64]counted) {
+	maps.DeleteFunc(dirs, func(inode uint64, _ counted) bool { return r.filled[inode] })
+	var givenUp []uint64
+	for inode, dir := range dirs {
+		for steps := len(dirs); steps > 0 && dir.path != ""; steps, dir = steps-1, dirs[dir.parent] {
+			if r.result.Left[dir.path] != nil {
+				givenUp = append(givenUp, inode)
+				break
+			}
+		}
+	}
+	for _, inode := range givenUp {
+		delete(dirs, inode)
+	}
+}
+
+// fillEach begins at those of the directories that lie below none of the others.
+func (r *restoration) fillEach(dirs map[uint64]counted) error {
+	paths := map[string]bool{}
+	for _, dir := range dirs {
+		paths[dir.path] = true
+	}
+	for at := range paths {
+		above := path.Dir(at)
+		for len(above) > len(r.target) && !paths[above] {
+			above = path.Dir(above)
+		}
+		if above != at && paths[above] {
+			continue
+		}
+		if err := r.put(at, nil, false); err != nil {
 			return err
 		}
 	}
@@ -248,11 +309,12 @@ func (r *restoration) unlessLeft(at string, failure error) error {
 // put gives a path the newest of its versions, if there is any. A directory that is then there is filled from all that have had its path.
 func (r *restoration) put(at string, versions []Entry, rewind bool) error {
 	var refusal error
+	isBack := false
 	if len(versions) > 0 {
 		newest := versions[0]
 		newest.Path = at
 		if refusal = r.restore(newest, rewind); refusal == nil {
-			if versions = versions[1:]; !newest.IsDir() && !slices.ContainsFunc(versions, isDir) {
+			if versions, isBack = versions[1:], newest.IsDir(); !isBack && !slices.ContainsFunc(versions, isDir) {
 				return nil
 			}
 		}
@@ -265,6 +327,8 @@ func (r *restoration) put(at string, versions []Entry, rewind bool) error {
 		err = r.unlessLeft(at, fmt.Errorf("%q: %w", at, refusal))
 	case !isLive && len(versions) > 0:
 		r.leave(at, ErrNameTaken)
+	case !isLive && isBack:
+		r.noteSlipped(at)
 	}
 	if err != nil || !isLive {
 		return err
@@ -275,31 +339,43 @@ func (r *restoration) put(at string, versions []Entry, rewind bool) error {
 			from = append(from, e.contents())
 		}
 	}
-	return r.beside(func() error { return r.unlessLeft(at, r.fillAndNote(at, from)) })
+	return r.beside(func() error { return r.unlessLeft(at, r.fillAndNote(at, from, isBack)) })
 }
 
-func (r *restoration) fillAndNote(at string, from []directory) error {
+// fillAndNote is told whether the directory has just been restored, so that no census can have had it.
+func (r *restoration) fillAndNote(at string, from []directory, isBack bool) error {
 	before, failure := r.fs.Inode(at)
-	if err := r.fill(at, from); err != nil {
+	if at == r.target && r.top == 0 {
+		r.top = before
+	}
+	found, err := r.list(at, "", from...)
+	if err == nil {
+		err = r.fill(at, found)
+	}
+	if err != nil {
 		return err
 	}
 	after, err := r.fs.Inode(at)
-	if err = cmp.Or(failure, err); err == nil && after == before {
+	if err = cmp.Or(failure, err); err == nil && after == before && !found.wasAway {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.filled[after] = true
+	} else if isBack {
+		r.noteSlipped(at)
 	}
 	return unlessOutOfSight(at, err)
+}
+
+func (r *restoration) noteSlipped(at string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.slipped = append(r.slipped, at)
 }
 
 func isDir(e Entry) bool { return e.IsDir() }
 
 // fill restores what is missing in the live directory at a path, and below it.
-func (r *restoration) fill(at string, from []directory) error {
-	found, err := r.list(at, "", from...)
-	if err != nil {
-		return err
-	}
+func (r *restoration) fill(at string, found listing) error {
 	if found.thinnedThrough >= max(r.since, 1) {
 		r.leave(at, ErrThinned)
 	} else if found.withheldThrough >= max(r.since, 1) {

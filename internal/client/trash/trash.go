@@ -163,6 +163,8 @@ func (w walk) parents(at string) ([]directory, error) {
 type listing struct {
 	entries []Entry // from the newest
 	mtime   int64   // of the first directory
+	// wasAway says that a live directory did not have its path for some request.
+	wasAway bool
 	// These are the latest of those in the replies. A directory that cannot be read withholds everything.
 	thinnedThrough, withheldThrough, expiredThrough, expiredBeside, doubtedThrough int64
 }
@@ -181,6 +183,7 @@ func (w walk) list(at, only string, dirs ...directory) (found listing, _ error) 
 				found.thinnedThrough = max(found.thinnedThrough, dir.via[len(dir.via)-1].Deleted)
 			}
 			if err != nil {
+				found.wasAway = found.wasAway || len(dir.via) == 0 && (errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ENOTDIR))
 				break
 			}
 			if i == 0 {

@@ -18,7 +18,7 @@ const afterOwnChange = 2
 func (n node) narrowCut(tx kv.Tx) {
 	cut, budget := *n.Cut, extentsPerStep
 	if n.Cut = nil; cut.Into != 0 {
-		n.handOver(tx, cut.Into)
+		n.handOver(tx, cut.Into, cut.Given)
 	} else if cut.Shortens {
 		n.shorten(tx, cut.From)
 	} else if cut.From = n.punch(tx, cut.From, cut.To, &budget); cut.From < cut.To {

@@ -42,6 +42,9 @@ func (n node) trashState() *schema.TrashState {
 // discard is detach for a name that is deleted. It too must be followed by saveNames.
 func (c *Call) discard(p place, n node, cause schema.TrashCause) {
 	c.detach(p, n)
+	if n.IsDir() && c.hasDepartures(n) {
+		c.Tx.Add(schema.DeparturesKey(p.dir.id), 1)
+	}
 	usual := c.expiry(p.dir, p.dir.TrashState().Keep)
 	expires := usual
 	if own := n.TrashState(); n.IsDir() {
@@ -230,7 +233,7 @@ func (c *Call) truncateIntoTrash(file node, old *schema.Inode) (kept bool) {
 	}
 	heir.save(c.Tx)
 	c.Tx.Add(schema.InodeCount.Key(heir.id.Partition()), 1)
-	file.handOver(c.Tx, heir.id)
+	file.handOver(c.Tx, heir.id, 0)
 	return true
 }
 
@@ -262,14 +265,17 @@ func (c *Call) rowsForHeir(file, heir node, lastEmptiedAt uint64) (rows []trashR
 
 // handOver takes one step in emptying the file into its heir, and leaves a Cut if there is more to do.
 // A piece moves whole, so that it has one owner between any two steps.
-func (n node) handOver(tx kv.Tx, to paddock.Inode) {
+func (n node) handOver(tx kv.Tx, to paddock.Inode, from uint64) {
 	heir, err := loadFile(tx, to)
 	if err != nil || !heir.InTrash() {
 		n.shorten(tx, 0)
 		return
 	}
-	for spent, from := 0, uint64(0); spent < extentsPerStep; {
+	for spent := 0; spent < extentsPerStep; {
 		first := n.scanExtents(tx, from, n.Size, 1)
+		if len(first) == 0 && from > 0 {
+			first = n.scanExtents(tx, 0, n.Size, 1) // a repair may have put one back
+		}
 		if len(first) == 0 {
 			n.Size = 0
 			break
@@ -288,7 +294,7 @@ func (n node) handOver(tx kv.Tx, to paddock.Inode) {
 	}
 	heir.save(tx)
 	if n.Size > 0 {
-		n.Cut = &schema.Cut{To: maxFileBytes, Shortens: true, Into: to}
+		n.Cut = &schema.Cut{To: maxFileBytes, Shortens: true, Into: to, Given: from}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/paddockfs/paddock/internal/api"
+	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 )
 
@@ -32,4 +33,27 @@ func TestAPolicyIsAwaitedForADirectoryThatMovesPastItsWalk(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADirectoryCountsTheRenamesThatCouldHideTrashFromAWalk(t *testing.T) {
+	tr := newTree(t, "show/", "show/task/", "show/shots/", "show/shots/one/", "show/shots/one/frame", "final/")
+	tr.update(func(tx kv.Tx) { schema.RaiseLevel(tx, partitions, departuresLevel) })
+	for _, dir := range []string{"show", "show/task", "show/shots", "show/shots/one"} {
+		tr.keep(dir, time.Hour)
+	}
+	tr.must(tr.remove("show/shots/one/frame"))
+	expect := func(after, dir string, want int64) {
+		t.Helper()
+		if got := do(tr, (*Call).ListTrash, api.ListTrashRequest{Dir: tr.resolve(dir)}).Departures; got != want {
+			t.Errorf("after %s, %s counts %d", after, dir, got)
+		}
+	}
+	do(tr, (*Call).Rename, tr.renaming("show/task", "show/done", 0))
+	expect("the rename of a directory without trash", "show", 0)
+	do(tr, (*Call).Rename, tr.renaming("show/shots/one", "final/one", 0))
+	expect("the move of one with trash", "show/shots", 1)
+	do(tr, (*Call).Rename, tr.renaming("show/shots", "show/empty", 0))
+	expect("the rename of the one that it has left", "show", 1)
+	tr.must(tr.remove("show/empty/"))
+	expect("the removal of that", "show", 2)
 }

@@ -43,6 +43,7 @@ func (c *Call) ListTrash(r *api.ListTrashRequest) (*api.ListTrashReply, error) {
 	if emptied := c.emptiedUnkept(dir); emptied != 0 {
 		reply.ExpiredThrough, reply.ExpiredBeside = max(state.ExpiredThrough, emptied), max(state.ExpiredBeside, emptied+int64(removalTime))
 	}
+	reply.Departures = kv.Counter(kv.Peek(c.Tx, schema.DeparturesKey(dir.id)))
 	reply.DoubtedThrough = c.lastChange(dir) + int64(removalTime)
 	renewal := schema.ReadRenewal(c.Tx, dir.id.Partition(), c.Now)
 	if c.Now < state.ThinnedUntil || (len(rows) > 0 || dir.InTrash()) && c.Now < renewal.End(state.ThinnedThrough, state.ThinnedUntil) {

@@ -307,6 +307,30 @@ func TestTruncatedBytesComeBackWholeWhoeverTakesTheLaterSteps(t *testing.T) {
 	}
 }
 
+func TestATruncationIntoTheTrashGoesOnWhereItsLastStepEnded(t *testing.T) {
+	tr := newTree(t, "f")
+	id := tr.resolve("f")
+	tr.keep("", time.Hour)
+	tr.fragment(id, 2*extentsPerStep)
+	tr.watch(tr.emptying(id))
+	tr.update(func(tx kv.Tx) {
+		scans := &scanSpy{Tx: tx}
+		if NarrowCut(scans, id); slices.Contains(scans.from, schema.ExtentsFrom(id, 0).From) || len(scans.from) == 0 {
+			t.Errorf("the second step made %d scans, and one must not pass the first step's tombstones", len(scans.from))
+		}
+	})
+}
+
+type scanSpy struct {
+	kv.Tx
+	from []kv.Key
+}
+
+func (s *scanSpy) Scan(r kv.Range, limit int) []kv.Pair {
+	s.from = append(s.from, r.From)
+	return s.Tx.Scan(r, limit)
+}
+
 func TestEmptiedBytesComeBackUnderEachOfTheFilesNames(t *testing.T) {
 	for _, deleted := range [][]string{nil, {"d/b"}, {"a", "d/b"}} {
 		t.Run(fmt.Sprint(deleted), func(t *testing.T) {

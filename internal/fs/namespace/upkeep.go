@@ -60,6 +60,7 @@ func (n node) erase(tx kv.Tx) {
 	if n.IsDir() {
 		tx.Delete(schema.ChangeTimeKey(n.id))
 		tx.Delete(schema.UnkeptKey(n.id))
+		tx.Delete(schema.DeparturesKey(n.id))
 	}
 	for _, key := range n.xattrKeys(tx) {
 		tx.Delete(key)

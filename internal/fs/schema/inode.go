@@ -86,6 +86,8 @@ type Cut struct {
 	Shortens bool
 	// Into, unless it is zero, is the inode in the trash that is given the extents.
 	Into paddock.Inode
+	// Given is the offset up to which it has them. Its loss is safe, and costs only a walk over their tombstones.
+	Given uint64
 }
 
 // IsDir reports whether the inode is a directory.

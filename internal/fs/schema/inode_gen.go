@@ -15,8 +15,8 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Cut) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.To)
 	o = msgp.AppendBool(o, z.Shortens)
@@ -25,6 +25,7 @@ func (z *Cut) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Into")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Given)
 	return
 }
 
@@ -69,6 +70,14 @@ func (z *Cut) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Given, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Given")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -83,7 +92,7 @@ func (z *Cut) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Cut) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Into.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Into.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -7,6 +7,7 @@
 //	e directory name   Entry     a name in a directory
 //	t directory        counter   when an entry last changed, raised by max
 //	D directory        counter   when it last lost an entry that no trash kept, raised by max
+//	V directory        counter   how often a subdirectory that may hide trash has been renamed, changed by add
 //	n directory        counter   how many subdirectories it has, changed by add
 //	x inode end        Extent    file bytes up to the offset end
 //	a inode name       Xattr     an extended attribute
@@ -77,6 +78,7 @@ const (
 	ChangeTimes     Table = 't'
 	Subdirectories  Table = 'n'
 	UnkeptDeletes   Table = 'D'
+	Departures      Table = 'V'
 	Extents         Table = 'x'
 	Xattrs          Table = 'a'
 	FileLocks       Table = 'l'
@@ -185,6 +187,9 @@ func ChangeTimeKey(dir paddock.Inode) kv.Key {
 
 // UnkeptKey names the time of the last delete from dir that no trash kept. Like ChangeTimeKey, it is written blindly.
 func UnkeptKey(dir paddock.Inode) kv.Key { return UnkeptDeletes.key(dir.Partition(), "", uint64(dir)) }
+
+// DeparturesKey names the count of the renames, within dir or out of it, that may have taken some trash past a walk. It needs level 2.
+func DeparturesKey(dir paddock.Inode) kv.Key { return Departures.key(dir.Partition(), "", uint64(dir)) }
 
 // SubdirectoriesKey names the count of dir's subdirectories.
 func SubdirectoriesKey(dir paddock.Inode) kv.Key {

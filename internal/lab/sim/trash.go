@@ -74,6 +74,11 @@ func (d dirOn) Purge(order api.PurgeOrder) (report api.PurgeReport, err error) {
 	return report, err
 }
 
+func (d dirOn) List(request api.ListTrashRequest) (*api.ListTrashReply, error) {
+	return d.on.List(d.path, request)
+}
+
+func (d dirOn) Inode() (uint64, error)              { return d.on.Inode(d.path) }
 func (d dirOn) Subdirectories() ([]string, error)   { return d.on.Subdirectories(d.path) }
 func (d dirOn) Open(name string) (trash.Dir, error) { return d.on.Open(path.Join(d.path, name)) }
 func (dirOn) Close() error                          { return nil }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -116,4 +117,68 @@ func TestAServersPartitionsShareTheInquiryThatExpiryNeeds(t *testing.T) {
 		}
 		c.Await("the trash is empty", time.Minute, func() bool { return len(c.trashed(a)) == 0 })
 	})
+}
+
+// A dodger takes show/wip/shot to show/final/shot just while show/wip is listed, so many times. No listing then has it.
+type dodger struct {
+	trashOn
+	other *Mount
+	turn  chan struct{}
+	left  int
+}
+
+func (d *dodger) Subdirectories(dir string) ([]string, error) {
+	d.turn <- struct{}{}
+	defer func() { <-d.turn }()
+	if d.left == 0 || dir != "/show/wip" {
+		return d.trashOn.Subdirectories(dir)
+	}
+	d.left--
+	away := d.other.Rename("show/wip/shot", "show/final/shot", 0)
+	names, err := d.trashOn.Subdirectories(dir)
+	return names, errors.Join(away, err, d.other.Rename("show/final/shot", "show/wip/shot", 0))
+}
+
+func (d *dodger) Open(dir string) (trash.Dir, error) { return dodgedDir{dirOn{d.trashOn, dir}, d}, nil }
+
+type dodgedDir struct {
+	dirOn
+	by *dodger
+}
+
+func (d dodgedDir) Subdirectories() ([]string, error)   { return d.by.Subdirectories(d.path) }
+func (d dodgedDir) Open(name string) (trash.Dir, error) { return d.by.Open(d.path + "/" + name) }
+
+func TestARestoreFindsADirectoryThatIsRenamedPastItsWalksOrSaysSo(t *testing.T) {
+	for _, trial := range []struct {
+		deleted string
+		dodges  int
+		isFound bool
+	}{{"shot/frame", 4, true}, {"shot/layer/frame", 2, true}, {"shot/frame", 100, false}, {"", 100, true}} {
+		t.Run(fmt.Sprint(trial), func(t *testing.T) {
+			scenario(t, Usual(), func(c *Cluster, a, b *Mount) {
+				c.mkdirs("show", "show/final", "show/wip", "show/wip/shot")
+				c.setTrash(a, "show", time.Hour)
+				if strings.Contains(trial.deleted, "layer") {
+					c.mkdirs("show/wip/shot/layer")
+				}
+				names := []string{"show/edit"}
+				if trial.deleted != "" {
+					names = append(names, "show/wip/"+trial.deleted)
+				}
+				for _, name := range names {
+					c.publish(a, name)
+					c.Must(a.Unlink(name))
+				}
+				result, err := trash.Restore(c.ctx, &dodger{trashOn{a}, b, make(chan struct{}, 1), trial.dodges}, "/show", trash.Options{})
+				switch c.Must(err); {
+				case trial.isFound && len(result.Left) == 0:
+					c.expect(a, names...)
+				case trial.isFound || result.Left["/show/wip"] != trash.ErrMoving:
+					t.Errorf("it gave %+v", result)
+				}
+				c.CheckOffline()
+			})
+		})
+	}
 }

@@ -26,6 +26,7 @@ var forms = [256]form{
 	schema.Entries:         {1, true, nil},
 	schema.ChangeTimes:     {1, false, kv.IsCounter},
 	schema.UnkeptDeletes:   {1, false, kv.IsCounter},
+	schema.Departures:      {1, false, kv.IsCounter},
 	schema.Subdirectories:  {1, false, kv.IsCounter},
 	schema.Extents:         {2, false, nil},
 	schema.Xattrs:          {1, true, decodes[schema.Xattr]},
@@ -70,7 +71,7 @@ var forms = [256]form{
 
 // nodeTables are keyed by inode first. The ledger is every other table but the reverse map, the directories' totals, and history with its marks.
 var (
-	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.UnkeptDeletes, schema.Subdirectories,
+	nodeTables = []schema.Table{schema.Inodes, schema.Entries, schema.ChangeTimes, schema.UnkeptDeletes, schema.Departures, schema.Subdirectories,
 		schema.Extents, schema.Xattrs, schema.FileLocks, schema.UnlinkedInodes, schema.TrashEntries, schema.IncompleteFiles}
 	ledgerTables = []schema.Table{schema.Digests, schema.Thinned, schema.DeadPieces, schema.Standings, schema.Receipts, schema.Readers, schema.Runners, schema.OpenIntents, schema.TrashPolicies, schema.Counters,
 		schema.PendingUsage, schema.QuotaStates, schema.SnapshotHeads, schema.Snapshots, schema.Prunes, schema.SnapshotSchedules,
@@ -106,7 +107,7 @@ func wellFormed(k kv.Key) bool {
 			return false
 		}
 		fallthrough
-	case schema.Inodes, schema.ChangeTimes, schema.UnkeptDeletes, schema.Subdirectories, schema.Extents, schema.FileLocks, schema.UnlinkedInodes, schema.TrashPolicies, schema.IncompleteFiles:
+	case schema.Inodes, schema.ChangeTimes, schema.UnkeptDeletes, schema.Departures, schema.Subdirectories, schema.Extents, schema.FileLocks, schema.UnlinkedInodes, schema.TrashPolicies, schema.IncompleteFiles:
 		return inodeOf(k) != 0 && inodeOf(k).Partition() == k.Partition()
 	}
 	return true

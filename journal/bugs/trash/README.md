@@ -1,5 +1,7 @@
 # Bugs: trash
 
+- [A restore missed a directory that kept moving](bug-a-restore-missed-a-directory-that-kept-moving.md)
+- [A truncation into the trash walked over its own tombstones](bug-a-truncation-walked-its-own-tombstones.md)
 - [Expiry asked every partition for each partition](bug-expiry-asked-every-partition-for-each.md)
 - [`trash set` never returned on a busy farm](bug-trash-set-never-returned-on-a-busy-farm.md)
 - [A very deep tree stopped the trash's commands](bug-a-deep-tree-stopped-the-trash.md)

@@ -10,6 +10,6 @@
 A restore goes through the live directories once more, and fills those that it has not. Our first fix knew them by path, and a second tester broke it with `restore-fills-a-directory-that-took-a-filled-name`. It now goes by inode.
 We then repeated the walk until it brought nothing back, and the same tester showed that this never ends beside a job that makes directories and deletes files in them.
 
-**What is left.** A restore still misses a directory that is renamed past both walks. Its files stay in the trash, and another restore brings them back. `snapshot exclude` [had the same fault](../backup/bug-scratch-went-by-one-directory.md).
+**What is left.** A restore [still missed](bug-a-restore-missed-a-directory-that-kept-moving.md) a directory that was renamed past both walks. `snapshot exclude` [had the same fault](../backup/bug-scratch-went-by-one-directory.md).
 
 **Tests.** `TestAPolicyIsAwaitedForADirectoryThatMovesPastItsWalk` and `TestARestoreFindsADirectoryThatIsRenamedMeanwhile`.
