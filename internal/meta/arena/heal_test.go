@@ -439,36 +439,76 @@ type namedFile struct {
 
 func (f namedFile) Identity() uint64 { return f.identity }
 
+// restartOn restarts the servers together, on their disks as files of that identity.
+func (f *farm) restartOn(identity uint64, names ...string) {
+	disks := map[string]*memdisk.Disk{}
+	for _, name := range names {
+		disks[name] = f.kill(name)
+	}
+	f.startOn(identity, disks)
+	f.awaitHealth()
+}
+
+func (f *farm) startOn(identity uint64, disks map[string]*memdisk.Disk) {
+	for name, disk := range disks {
+		f.start(name, disk, func(c *block.Config) { c.Disk = namedFile{disk, identity} })
+	}
+	time.Sleep(5 * time.Second)
+}
+
+func TestOriginalsThatReturnAfterEmptyOrOlderDisksAreNotDoubted(t *testing.T) {
+	for _, kind := range []string{"empty", "older"} {
+		t.Run(kind, func(t *testing.T) {
+			inFarm(t, 2, 2, func(f *farm) {
+				proofs := &fakeProofs{}
+				f.proveWith(proofs)
+				f.restartOn(1, "block1", "block2")
+				m := f.mount("mount1")
+				others, originals := map[string]*memdisk.Disk{}, map[string]*memdisk.Disk{}
+				for name, disk := range f.disks {
+					others[name] = map[string]*memdisk.Disk{"empty": memdisk.New(diskBytes), "older": disk.Clone()}[kind]
+				}
+				m.fill(2)
+				time.Sleep(5 * time.Second)
+				for name := range others {
+					originals[name] = f.kill(name)
+				}
+				proofs.findLosses.Store(true)
+				f.startOn(2, others)
+				for name := range others {
+					f.kill(name)
+				}
+				proofs.findLosses.Store(false)
+				f.startOn(1, originals)
+				f.awaitHealth()
+				time.Sleep(5 * time.Second)
+				m.fill(1)
+				f.checkEveryCopy()
+			})
+		})
+	}
+}
+
 func TestExactCopiesOfAllDisksTakeNoFileUntilOneIsSure(t *testing.T) {
 	for _, end := range []string{"the originals return", "one original returns", "the operator accepts one"} {
 		t.Run(end, func(t *testing.T) {
 			inFarm(t, 2, 2, func(f *farm) {
-				restartOn := func(identity uint64, names ...string) {
-					disks := map[string]*memdisk.Disk{}
-					for _, name := range names {
-						disks[name] = f.kill(name)
-					}
-					for name, disk := range disks {
-						f.start(name, disk, func(c *block.Config) { c.Disk = namedFile{disk, identity} })
-					}
-					time.Sleep(5 * time.Second)
-					f.awaitHealth()
-				}
-				restartOn(1, "block1", "block2")
+				f.restartOn(1, "block1", "block2")
 				m := f.mount("mount1")
 				m.fill(2)
 				time.Sleep(5 * time.Second)
-				restartOn(2, "block1", "block2")
+				f.restartOn(2, "block1", "block2")
 				f.restartMeta()
+				f.restartOn(2, "block1", "block2")
 				time.Sleep(2 * time.Minute)
 				if _, err := m.tryTake(); err == nil {
 					f.Fatal("an arena was lent on copies alone")
 				}
 				switch end {
 				case "the originals return":
-					restartOn(1, "block1", "block2")
+					f.restartOn(1, "block1", "block2")
 				case "one original returns":
-					restartOn(1, "block1")
+					f.restartOn(1, "block1")
 				default:
 					f.expect(f.setState("block1", schema.Active), nil)
 				}

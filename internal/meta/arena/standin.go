@@ -39,16 +39,22 @@ func (m member) isBareCopy() bool { return m.isOnOtherFile() && m.isBare() }
 // isOnOtherFile reports whether the server's file is not the last that was accepted.
 func (m member) isOnOtherFile() bool { return m.record.File != 0 && m.said.File != m.record.File }
 
-// isSwapped reports whether this leader has seen a copy that lacks nothing take the place of the server's file.
+// isSwapped reports whether a leader has seen a copy that lacks nothing take the place of the server's file.
 // The original may come back, so the copy is accepted only beside a server that is sure, or on the operator's word.
 func (m member) isSwapped() bool {
-	return m.swappedBoot == m.said.Boot && m.isOnOtherFile() && m.sameDisk() && (!m.record.StandIn || m.record.FormerTally <= m.said.FirstTally)
+	if !m.isOnOtherFile() || !m.sameDisk() {
+		return false
+	}
+	if s := m.record; s.StandIn { // which goes on describing the original
+		return s.FormerDisk == m.said.Disk && s.FormerTally <= m.said.FirstTally && s.MountPoint == m.said.MountPoint && s.MountRoot == m.said.MountRoot
+	}
+	return m.swappedBoot == m.said.Boot
 }
 
 // noteRun is given the description that the server's present one has replaced. A copy elsewhere has been moved on purpose.
 func (m *member) noteRun(last block.Description) {
 	isInPlace := last.Path == m.said.Path && last.MountPoint == m.said.MountPoint && last.MountRoot == m.said.MountRoot
-	if last.Boot != 0 && isInPlace && (last.File == m.record.File || m.swappedBoot == last.Boot) && !m.wentBack() {
+	if last.Boot != 0 && isInPlace && (last.File == m.record.File || m.swappedBoot == last.Boot) && m.sameDisk() && !m.wentBack() && !m.record.StandIn {
 		m.swappedBoot = m.said.Boot
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -166,6 +167,7 @@ func TestMovesThatHangOnAStalledDiskHoldUpNoOthers(t *testing.T) {
 // fakeProofs stands for the files. Its proofs of some arenas are long, or fail.
 type fakeProofs struct {
 	long, failing []paddock.ArenaID
+	findLosses    atomic.Bool
 	mu            sync.Mutex
 	begun         map[paddock.ArenaID]int
 }
@@ -176,6 +178,9 @@ func (p *fakeProofs) Prove(ctx context.Context, proof arena.Proof) error {
 	p.mu.Lock()
 	p.begun[proof.Arena]++
 	p.mu.Unlock()
+	if p.findLosses.Load() {
+		return arena.ErrUnmendable
+	}
 	var takes time.Duration
 	var outcome error
 	if slices.Contains(p.long, proof.Arena) {

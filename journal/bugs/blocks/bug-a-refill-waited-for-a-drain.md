@@ -19,4 +19,11 @@ A report of rot that arrives during a proof of that arena is now left with its s
 
 **Test.** `arena`: `TestARefillDoesNotWaitForADrain`, `TestLongProofsHoldUpNoOtherArena`, `TestMovesThatHangOnAStalledDiskHoldUpNoOthers`, `TestNewWorkDoesNotQueueBehindStepsThatKeepFailing`. `check`: `TestAProofOfVeryManyPiecesTakesItsTurnAmongTheLongOnes`. Case: `refill-does-not-wait-for-a-drain`.
 
+**Measured.** Of eight block servers, one that held the tiny files and one that held none were given empty disks together. This is when the second had caught up, in one run each on three cores. The first look at `status` took about 2 s.
+
+| Tiny files | Before | After |
+|---|---|---|
+| 324,000 | 2.2 s, at the first look | 1.8 s, at the first look |
+| 3,240,000 | 20 s, when the long proofs ended | 2.7 s, at the first look, while a long proof went on until 29 s |
+
 **Cost.** During a long drain or rebuild the leader plans again and again, for a tenth of the time at most.
