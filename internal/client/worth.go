@@ -133,9 +133,10 @@ func (c *Client) NoteCheck(dir paddock.Inode) {
 	}
 }
 
-// wantTimesIfQuiet is for a directory of inputs in which one has just been replaced. One that is changed all the time is never quiet, so its writers wait for no recall.
+// wantTimesIfQuiet is for a directory of inputs in which one has just been replaced, so this mount has lately had to give its times back.
+// Any other may be changed again at once, and its writers would wait for the recall, for a whole window if this mount dies.
 func (c *Client) wantTimesIfQuiet(dir paddock.Inode) {
-	if attr, err := c.GetAttr(c.ctx, dir); err == nil && c.Age(attr.Ctime) > briefStill {
+	if attr, err := c.GetAttr(c.ctx, dir); err == nil && c.Age(attr.Ctime) > briefStill && c.cache.WasSteady(schema.ChangeTimeKey(dir)) {
 		c.cache.Want(schema.ChangeTimeKey(dir), true)
 		c.cache.Want(schema.SubdirectoriesKey(dir), true)
 	}

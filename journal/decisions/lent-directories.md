@@ -54,3 +54,4 @@ A check of permissions and a `stat` send the same request, and so do a rename's 
 One replaced input kept its directory unlent for several seconds, at two requests for each step. After 32 checks with no write of its own, a mount now asks how long the directory has been quiet, and takes its times if that is 0.1 s.
 By itself that took a warm job start from 485 requests to 414, in one run of each on three mounts. The floor is 360: the top's ACL for 180 paths, and an open, a flush and a release for 60 files.
 It costs a recall for each change that follows such a pause. A directory that is changed more often than that is not granted, as before.
+That is now done only for [a directory that lay still before the change](../bugs/names/bug-a-rename-waited-for-a-paused-passer-by.md).

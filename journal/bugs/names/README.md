@@ -52,6 +52,7 @@
 - [Crossing moves lost their place in line](bug-crossing-moves-lost-their-place-in-line.md)
 - [".." reached the old parent, and two locks of one directory missed each other](bug-dot-dot-reached-the-old-parent.md)
 - [A slow rename gave a moved directory a second node](bug-a-slow-rename-gave-a-moved-directory-a-second-node.md)
+- [A rename in a changing directory waited for a paused passer-by](bug-a-rename-waited-for-a-paused-passer-by.md)
 
 ## Attempts that failed
 
