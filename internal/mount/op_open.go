@@ -28,6 +28,7 @@ type openFile struct {
 	reads  bool // so it can be mapped, or spliced from
 	stores bool // so a map of it can be stored to
 	syncs  bool // it has O_DSYNC
+	scans  bool // see isScanners
 
 	openedAt   time.Time
 	openedIn   client.ReadState
@@ -130,6 +131,7 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 	mode := flags & syscall.O_ACCMODE
 	f := &openFile{Handle: handle, record: fs.inodes.Use(handle.Inode()), reads: mode != syscall.O_WRONLY, stores: mode == syscall.O_RDWR,
 		syncs: flags&syscall.O_DSYNC != 0}
+	f.scans = fs.isScanners(r)
 	f.caughtUp.Store(handle.LastAttr().Version)
 	if f.reads && f.record.AwaitsLanding() && r.asker().IsIn(unix.SYS_IOCTL) { // as by chattr(1), which opens the file under its lock
 		f.record.Locked()

@@ -80,11 +80,18 @@ func (fs *filesystem) beforeCachedRead(r *request, f *openFile) error {
 // mount has a map that can be stored to, its writes through O_RDWR take the delegation, and its reads do not lag.
 // Nor do they while it has a map that another node stores to.
 func (fs *filesystem) readsUnderDelegation(r *request, f *openFile) (bool, error) {
-	if ordered := fs.inodes.SharesMemory(); !ordered || f.stores {
+	if ordered := fs.inodes.SharesMemory() && !f.scans; !ordered || f.stores {
 		return ordered, nil
 	}
 	attr, err := fs.client.GetAttr(r.ctx, r.inode)
 	return attr.Writer != 0, err
+}
+
+// isScanners reports whether fanotify is opening the file for a listener, such as an on-access scanner.
+//
+// No map tells a scanner what to read. And it must not wait for a delegation, since a recall's own opens of the file wait for its verdict.
+func (fs *filesystem) isScanners(r *request) bool {
+	return fs.inodes.SharesMemory() && r.asker().Call().IsRead() && r.asker().Stack().ReadsFanotify()
 }
 
 // readDirect leaves no memory map of the file behind what it has read.

@@ -66,3 +66,6 @@ func (s Stack) WritesThroughOverlay() bool { return s.has(" ovl_write_iter") }
 
 // IsOverlays reports whether a request is made for an overlay filesystem.
 func (s Stack) IsOverlays() bool { return s.has(" ovl_") }
+
+// ReadsFanotify reports whether the thread is reading a fanotify event, for which the kernel opens the file.
+func (s Stack) ReadsFanotify() bool { return s.has(" fanotify_read") }
