@@ -49,6 +49,7 @@ type term struct {
 	fences   sync.WaitGroup
 
 	ownerRoll uint64 // as in api.RenewReply
+	searches  map[api.MutexOwner]*ownerSearch
 }
 
 // A tenant is an epoch whose fence is not yet recorded.
@@ -73,7 +74,8 @@ type tenant struct {
 
 func newTerm(ctx context.Context, cfg Config) *term {
 	return &term{Config: cfg, ctx: ctx, began: time.Now(), joining: make(chan struct{}, 1), fencedAt: map[fenceTarget]time.Time{},
-		tenants: map[paddock.Epoch]*tenant{}, listings: map[paddock.Epoch]*listing{}, held: map[heldKey]*heldMount{}, ticked: make(chan struct{})}
+		tenants: map[paddock.Epoch]*tenant{}, listings: map[paddock.Epoch]*listing{}, held: map[heldKey]*heldMount{}, ticked: make(chan struct{}),
+		searches: map[api.MutexOwner]*ownerSearch{}}
 }
 
 // open takes a range of roll and fence numbers above any earlier leader's, and resumes unfinished fences and listings.
@@ -183,6 +185,7 @@ func (t *term) tick() {
 		}
 	}
 	t.forgetSilentHeld()
+	t.tickSearches()
 	close(t.ticked)
 	t.ticked = make(chan struct{})
 }
@@ -245,7 +248,7 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 		tenant.partial = partialReport{request.PartRoll, request.Open, request.Unsure}
 	}
 	reply := &api.RenewReply{Roll: t.roll, OwnerRoll: t.ownerRoll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending, Lease: t.Length, Room: room, Cramped: cramped}
-	tenant.sealThrough = 0
+	tenant.sealThrough, reply.Owners = 0, t.exchangeOwners(request.Epoch, request.Owners)
 	return reply, nil
 }
 

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -58,28 +59,38 @@ func (fs *filesystem) noteSharers() {
 // watchFutexes runs until ctx ends.
 func (fs *filesystem) watchFutexes(ctx context.Context) {
 	var woken map[proc.Futex]uint64 // with the version that the file had before
+	waits := mutexWaits{}
+	fs.client.OnOwnerSearch(fs.mayHaveOwner)
 	for wait.Tick(ctx, futexPause) {
 		fs.noteOpeners()
 		fs.noteSharers()
-		before := woken
+		before, sleepers := woken, fs.sleepers()
 		woken = map[proc.Futex]uint64{}
-		for process := range fs.mappers.Range {
-			futexes, lives := proc.Futexes(process.(proc.Thread))
-			if !lives {
-				fs.mappers.Delete(process)
-			}
-			for _, futex := range futexes {
-				if _, done := woken[futex]; !done && futex.Device == fs.number {
-					woken[futex] = fs.wakeIfChanged(ctx, futex, before[futex])
-				}
+		fs.seekOwners(ctx, waits, sleepers)
+		for _, s := range sleepers {
+			if _, done := woken[s.Futex]; !done {
+				woken[s.Futex] = fs.wakeIfChanged(ctx, s, before[s.Futex])
 			}
 		}
 	}
 }
 
+// sleepers also forgets the mappers that have ended.
+func (fs *filesystem) sleepers() (all []proc.Sleeper) {
+	for process := range fs.mappers.Range {
+		its, lives := proc.Sleepers(process.(proc.Thread))
+		if all = append(all, its...); !lives {
+			fs.mappers.Delete(process)
+		}
+	}
+	return slices.DeleteFunc(all, func(s proc.Sleeper) bool { return s.Device != fs.number })
+}
+
 // wakeIfChanged returns a version of the file that the sleepers have seen.
-func (fs *filesystem) wakeIfChanged(ctx context.Context, futex proc.Futex, seen uint64) uint64 {
-	file := fs.inodes.Use(paddock.Inode(futex.Inode))
+//
+// To wake them takes the word's page. If that is refused since stores were lost, the sleeper hears of it as the map's other users do.
+func (fs *filesystem) wakeIfChanged(ctx context.Context, s proc.Sleeper, seen uint64) uint64 {
+	file := fs.inodes.Use(paddock.Inode(s.Inode))
 	defer file.Done()
 	attr, _ := fs.client.OpenAttr(file.Inode())
 	if attr.Version == seen && !file.MayLag() {
@@ -87,7 +98,10 @@ func (fs *filesystem) wakeIfChanged(ctx context.Context, futex proc.Futex, seen 
 	}
 	ctx, cancel := context.WithTimeout(ctx, wakePatience)
 	defer cancel()
-	if err := futex.Wake(ctx); err != nil {
+	if err := s.Wake(ctx); err != nil {
+		if fs.client.RefusesPages(ctx, file.Inode()) {
+			s.Fault()
+		}
 		fs.log.Debug("a thread that sleeps on a shared map could not be woken", "inode", file.Inode(), "error", err)
 		return seen
 	}
