@@ -61,6 +61,8 @@ One with all kinds of fault, on three busy cores, judged nothing: its block serv
 
 ## Not built
 
+A second reader, a model, agrees that a change cannot go ahead sooner: a paused mount's kernel answers from its loans, and no server can reach it. The case allows 1.5 s, which is less than a loan. That is a price of loans, and a shorter window or `--no-cache` would end it with no guess.
+
 | Option | Why not |
 |---|---|
 | Wait outside the kernel's lock, by sending the create back with `ESTALE` | It [spends the kernel's only retry](leased-names.md). So other changes in that directory, and look-ups of missing names, still wait on that one mount, and `dead-reader-stalls-nobody` still fails. |

@@ -24,3 +24,6 @@ A node can [give the pages back at a sync or an unlock](../bugs/maps/bug-a-death
 
 We also considered telling nobody once a file's users have been seen to take turns. Programs that each set a table up under a lock, and then use it with none, would lose stores in silence.
 Without it, seed 77105 had 11 such `EIO`s and one `SIGBUS` of SQLite, as many as before. `death-after-a-look-fails-no-map` shows what is left.
+
+A second reader, a model, agrees that the two histories cannot be told apart at the moment of death. But the case waits 2 s, so a hand-back after a second's rest would cure it with no guess: a timer would only decide when to act.
+That is a trade, and no proof. A hand-back at a sync or an unlock knows that its caller is in no other call. One by a timer does not, so each could lose [a read that the mount cannot see](../../docs/delegations.md#direct-reads-into-a-map), with no fault at all. We did not build it again.

@@ -35,3 +35,4 @@ A refused move reads the source's attributes once, for at most a second, and so 
 
 A rerun whose output is empty, and which truncated it before the fence, is refused its replacement (`empty-rerun-that-begins-before-the-fence-is-moved`).
 The dead mount may have accepted writes after that truncation, and the servers cannot know. A rerun after the fence succeeds.
+A second reader, a model, agrees. The servers see the same if the other node's truncation came first and was idle, and the dead task then wrote the real output: an empty file would replace a good one. To tell them apart, each truncation would have to wait for every other writer's answer or fence.

@@ -130,6 +130,8 @@ Both timers choose between two exact ways. To follow every open file of the farm
 | If a mount dies between a last close and the commit that follows its RELEASE, [about 10 ms later](fewer-calls.md), a whole file is refused. | `closed-empty-file-is-moved` |
 | A directory forgets rows for files that have gone only when it is renamed, or two at each new row. | |
 
+A second reader, a model, agrees about `closed-empty-file-is-moved`. The kernel sends a last `RELEASE` without waiting for its answer, so nothing that is done then can precede the close's return, and the `FLUSH` before it is the same for a close that is not the last.
+
 ## The errors after a rejoin
 
 The README listed an `EROFS` from an `open` and a `rename`, seconds after a rejoin, and an `ESTALE` from writing a contended name. Neither had been traced.

@@ -18,3 +18,5 @@ Read in Debian's sources of Linux 6.1.197 and 6.12.124.
 - **Leases.** No file of `fs/fuse` has a `setlease`. What is left to refuse one is `security_file_lock`, the host's `leases_enable`, and `check_conflicting_open`.
   That refuses a read lease only while the file is open for writing, so the mount would have to hold every open file so, and no program could be run. For write leases alone, the refusal above works, and to leave it out is a trade.
 - **Owners.** `fuse_do_setattr` calls `setattr_prepare` before any request, and skips the owner's check only without `default_permissions`.
+
+A second reader, a model, looked again for a cure of `new-owner-can-chmod-an-open-file`, and built none. The refusal comes before any request, and a path that looks up no name makes none either. Only a wait for every mount at each `chown` is exact.

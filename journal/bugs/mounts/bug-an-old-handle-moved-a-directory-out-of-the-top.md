@@ -12,3 +12,11 @@ And `mount -a` bound a top-level name that began with `.top` again each time.
 **Test.** `TestBothHandlesOfTheTopDirectoryAreGoodOnAnotherMount`.
 
 **Still open.** The kernel refuses `..` in a directory that it has outside the bind mount's root: `earlier-handle-of-the-top-leads-to-parents`. It sends no request first that could move the whole path.
+
+A second reader, a model, built none of these:
+
+| Idea | Why not |
+|---|---|
+| Have the old handle lead to the top | It names node 1, which the kernel always has, and so never asks for. It refuses a look-up that gives that node. |
+| Bring the directory beneath the top at the step that precedes `..` | The top may have that name already, with a node that has mounts and users. That is the bug above. |
+| Mount FUSE's root again | That is a cure, but every path then costs [one more request](../../decisions/requests-of-a-file.md#the-top-directory). |

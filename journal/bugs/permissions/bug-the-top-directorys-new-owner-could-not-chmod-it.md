@@ -11,3 +11,6 @@
 **Test.** `client`: `TestAChownOfTheRootWaitsUntilLiveMountsKnowOfIt`. Case: `new-owner-can-chmod-the-top-directory`.
 
 **Cost.** That `chown` takes two renewals, or a lease beside a dead node. Its own kernel keeps the top directory locked meanwhile.
+
+That is `chown-of-the-top-stalls-nobody`, which is open. We looked for a place to wait outside the lock, and built nothing. The `SETATTR` is the call's only request, even when `ESTALE` has it tried again, and the kernel holds the lock throughout.
+To excuse a silent mount early would bring the `EPERM` back for one that is only slow. Hails would shorten the wait for living mounts, but not the lease that the case measures.
