@@ -30,6 +30,9 @@ type unendedCopy struct {
 	call            int
 	serial          uint64
 	rest            schema.Span
+	program         *proc.Program // nil if it cannot be seen
+	// replaceable says that another thread's execve(2) would take over the thread's number.
+	replaceable bool
 
 	judging, judged, dropped atomic.Bool
 }
@@ -51,18 +54,27 @@ func (fs *filesystem) watchCopy(r *request, f *openFile, call proc.Call, part *c
 		return
 	}
 	c := &unendedCopy{file: f, thread: thread, process: r.asker().Process(), call: call.Number, serial: part.Call.Serial, rest: schema.Span{From: reached, To: end}}
+	if last != nil && last.thread == thread && last.serial == c.serial {
+		c.program = last.program
+	} else {
+		c.program = fs.programs.Of(r.asker())
+	}
+	c.replaceable = r.asker().IsReplaceable()
 	fs.unended.Store(r.inode, c)
 	returned, since := part.Call.Returned, sync.OnceValue(time.Now)
 	part.Call.Returned = func() bool {
 		return returned() && (!c.awaitsVerdict() || !c.judging.Load() && time.Since(since()) > verdictPatience)
 	}
 	part.Call.Torn = func() bool {
-		if !thread.IsDying() {
+		if !thread.IsDying() && !c.wasReplaced() {
 			fs.unended.CompareAndDelete(f.Inode(), c)
 		}
 		return c.dropped.Load()
 	}
 }
+
+// wasReplaced reports whether the thread's number may now be that of a thread whose execve(2) has killed it.
+func (c *unendedCopy) wasReplaced() bool { return c.replaceable && c.program.HasEnded() }
 
 // awaitsVerdict reports whether a close may still show that the copy is to be dropped.
 func (c *unendedCopy) awaitsVerdict() bool {
@@ -79,7 +91,8 @@ func (fs *filesystem) judgeCopy(r *request) {
 	if closer.Process() != c.process {
 		return
 	}
-	if !closer.Thread.IsDying() && !closer.IsExecuting() {
+	replaced := closer.EndsProgram() || c.program.HasEnded()
+	if !closer.Thread.IsDying() && !replaced {
 		if fs.countHasMoved(c.thread, c.serial) {
 			fs.unended.CompareAndDelete(r.inode, c)
 		}
@@ -87,7 +100,7 @@ func (fs *filesystem) judgeCopy(r *request) {
 	}
 	c.judging.Store(true)
 	defer c.judged.Store(true)
-	if !fs.unended.CompareAndDelete(r.inode, c) || closer.Thread == c.thread && !fs.diedIn(closer, c) {
+	if !fs.unended.CompareAndDelete(r.inode, c) || closer.Thread == c.thread && !fs.diedIn(closer, c) && !(replaced && c.replaceable && !closer.Thread.IsDying()) {
 		return
 	}
 	c.file.LeaveIncomplete(c.rest)

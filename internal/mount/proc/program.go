@@ -47,6 +47,9 @@ func (p *Program) hasMemory() bool {
 	return has || locked != nil
 }
 
+// HasEnded reports whether it is seen to have exited or called execve(2). It is false of nil, which was never seen.
+func (p *Program) HasEnded() bool { return p != nil && !p.hasMemory() }
+
 // IsSame reports whether both are one program that has not ended.
 func (p *Program) IsSame(other *Program) bool {
 	return p != nil && other != nil && p.process == other.process && p.hasMemory()
@@ -54,7 +57,7 @@ func (p *Program) IsSame(other *Program) bool {
 
 // Includes reports whether the caller is one of its threads, and will return to it. So no exit, execve(2) or kill has begun.
 func (p *Program) Includes(c *Caller) bool {
-	return p != nil && c.Process() == p.process && !c.IsExecuting() && !c.Thread.IsDying() && p.hasMemory()
+	return p != nil && c.Process() == p.process && !c.EndsProgram() && !c.Thread.IsDying() && p.hasMemory()
 }
 
 // SeemsToRun is only a hint. A thread that has killed the others in an exit or an execve(2), and has
@@ -80,6 +83,9 @@ func (p *Program) SeemsToRun() bool {
 		return p.hasMemory()
 	}
 }
+
+// EndsProgram is for a caller that is closing a file. New kernels have execve(2) do that while it still has the old memory, and then show the call.
+func (c *Caller) EndsProgram() bool { return c.IsExecuting() || c.Call().endsProgram() }
 
 func (c Call) endsProgram() bool {
 	return c.Number == unix.SYS_EXIT_GROUP || c.Number == unix.SYS_EXECVE || c.Number == unix.SYS_EXECVEAT
