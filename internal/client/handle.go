@@ -79,6 +79,12 @@ func (c *Client) Open(ctx context.Context, who Caller, inode paddock.Inode, flag
 	}
 	f.checked(asked)
 	h := newHandle(f, under, who, flags)
+	if h.draft != nil {
+		if err := h.draft.awaitVersion(ctx); err != nil {
+			h.Release()
+			return nil, err
+		}
+	}
 	if flags&OpenToExecute != 0 {
 		err := f.beginRun(ctx)
 		if err == nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A program may ignore the error of a write, and go on. So the file lacks the bytes of each write that an outage, a loss or a fence has refused.
@@ -183,6 +185,28 @@ func (d *draft) noteVersion(version uint64) {
 	}
 }
 
+// awaitVersion is for an open. A refused write can be reported only with a version from before the fence, so an open fails if it may have found a later one.
+// If the lease has run out by the mount's own clock, its next renewal tells which.
+func (d *draft) awaitVersion(ctx context.Context) error {
+	const pause = 10 * time.Millisecond
+	hasVersion := func() bool {
+		d.file.mu.Lock()
+		defer d.file.mu.Unlock()
+		if d.intent.leftAt == nil {
+			d.noteVersion(d.file.attr.Version)
+		}
+		return d.intent.leftAt != nil
+	}
+	for began := time.Now(); !hasVersion(); {
+		if d.life.ended() != nil {
+			return errHeld
+		} else if time.Since(began) > d.file.client.config.Patience || !wait.For(ctx, pause) {
+			return fmt.Errorf("the mount's lease has not been renewed: %w", paddock.ErrUnavailable)
+		}
+	}
+	return nil
+}
+
 // sendMissing sends a report with all that the draft has lost by now.
 func (d *draft) sendMissing(ctx context.Context, under *life, request api.SetIntentRequest) error {
 	loss := *request.Loss
@@ -234,7 +258,7 @@ func (c *Client) inheritLosses(ctx context.Context, first *life) {
 
 func (c *Client) reportInherited(under *life, loss *Unreported) {
 	request := c.lateReport(*loss)
-	c.send(under, report{loss.Inode, time.Now()}, nil, func(ctx context.Context) error {
+	c.send(under, report{inode: loss.Inode, lostAt: time.Now()}, nil, func(ctx context.Context) error {
 		_, err := changeUnder(ctx, c, under, Caller{}, loss.Inode.Partition(), api.SetIntent, new(request))
 		if isAnswer(err) {
 			c.noteReported(loss)

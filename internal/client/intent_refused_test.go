@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/api"
 	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/fs/schema"
+	"github.com/paddockfs/paddock/internal/lab/sim"
 )
 
 func TestAFileLacksEachWriteThatFollowedItsLoss(t *testing.T) {
@@ -81,6 +83,23 @@ func TestTheNextEpochReportsAWriteThatWasRefusedAfterASync(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAnOpenThatAFenceOvertakesFails(t *testing.T) {
+	runHolding(t, func(b bench) {
+		ctx, first, fenced := b.Context(), b.create("f", os.O_WRONLY), false
+		b.Must(errors.Join(first.WriteAt(ctx, []byte("head"), 0), first.Close(ctx)))
+		time.Sleep(time.Second)
+		defer b.Watch(func(a sim.Answer) {
+			if a.Method == api.Open.Name && !fenced {
+				fenced = true
+				b.Must(b.Fence(b.client.Epoch()))
+				b.Await("the hold", time.Minute, b.client.Held)
+			}
+		})()
+		_, err := b.client.Open(ctx, root, first.Inode(), os.O_WRONLY|os.O_APPEND)
+		b.expectErrno("the open", err, syscall.EROFS)
+	})
 }
 
 func TestOnlyAChangeThatMayBeARerunExcusesAWriteThatWasRefusedAfterASync(t *testing.T) {

@@ -21,6 +21,8 @@ type report struct {
 	inode paddock.Inode
 	// lostAt is when it was queued, if it makes the file incomplete, and otherwise zero.
 	lostAt time.Time
+	// isVerdict marks one that only finds out whether there is a loss. See OnRoll.
+	isVerdict bool
 }
 
 // report makes a call after the draft's earlier ones. It needs file.mu.
@@ -30,7 +32,7 @@ func (d *draft) report(call func(context.Context) error) { d.reportUnder(d.life,
 func (d *draft) reportLost(call func(context.Context) error) { d.reportUnder(d.life, time.Now(), call) }
 
 func (d *draft) reportUnder(under *life, lostAt time.Time, call func(context.Context) error) {
-	d.intent.reported = d.file.client.send(under, report{d.file.inode, lostAt}, d.intent.reported, call)
+	d.intent.reported = d.file.client.send(under, report{inode: d.file.inode, lostAt: lostAt}, d.intent.reported, call)
 }
 
 // send repeats the call until it has an answer or the epoch has ended. It begins once earlier has closed, and returns the channel for the next to wait for.
@@ -97,14 +99,38 @@ func (c *Client) isSevered() bool {
 	return is != nil && (*is)()
 }
 
+// A Verdict finds out whether a file has lost writes, and queues the report if so.
+type Verdict func(context.Context)
+
+// OnRoll takes a function that is called before the mount answers a roll, and must not wait. It names, once each, the files whose writers have ended with no close.
+// Nobody may have asked yet whether their last calls were whole. Their verdicts are owed as losses are.
+func (c *Client) OnRoll(orphans func() map[paddock.Inode]Verdict) { c.orphans.Store(&orphans) }
+
+func (c *Client) oweVerdicts() {
+	orphans := c.orphans.Load()
+	if orphans == nil {
+		return
+	}
+	c.owing.Lock()
+	defer c.owing.Unlock()
+	for inode, verdict := range (*orphans)() {
+		c.send(c.latest(), report{inode: inode, lostAt: time.Unix(0, 0), isVerdict: true}, nil, func(ctx context.Context) error {
+			verdict(ctx)
+			return c.awaitChosen(ctx, func(r report) bool { return r.inode == inode && !r.isVerdict })
+		})
+	}
+}
+
 // vouch implements lease.Request.Vouch.
 func (c *Client) vouch(ctx context.Context) bool {
+	c.oweVerdicts()
 	now := time.Now()
 	return !c.isSevered() && c.awaitChosen(ctx, func(r report) bool { return r.isOwedAt(now) }) == nil
 }
 
 // reportOpen implements lease.Request.Open.
 func (c *Client) reportOpen(asOf time.Time) (open []paddock.Inode, complete bool) {
+	c.oweVerdicts()
 	open, complete = c.files.report(asOf)
 	return open, complete && !c.isSevered() && len(c.addOwed(nil, asOf)) == 0
 }

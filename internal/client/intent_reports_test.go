@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -8,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/paddockfs/paddock"
+	"github.com/paddockfs/paddock/internal/client"
 	"github.com/paddockfs/paddock/internal/lab/sim"
 )
 
@@ -44,5 +47,24 @@ func TestARenameWaitsForTheFenceOfAMountThatHasLostItsKernel(t *testing.T) {
 		if b.Must(b.client.Close(ctx)); <-replaced {
 			t.Error("the file replaced another")
 		}
+	})
+}
+
+func TestARenameWaitsForTheVerdictOnAWriterThatHasEnded(t *testing.T) {
+	run(t, func(b bench) {
+		h, asked := b.create("f", os.O_WRONLY), false
+		b.Must(errors.Join(b.Mounts[1].WriteFile("current", []byte("old")), h.WriteAt(b.Context(), []byte("half"), 0)))
+		b.client.OnRoll(func() map[paddock.Inode]client.Verdict {
+			if asked {
+				return nil
+			}
+			asked = true
+			return map[paddock.Inode]client.Verdict{h.Inode(): func(ctx context.Context) {
+				time.Sleep(b.Shape.Lease / 2)
+				b.client.Publish(ctx, h.Inode())
+				h.LeaveIncomplete()
+			}}
+		})
+		b.expectErrno("the rename", b.Mounts[1].Rename("f", "current", 0), syscall.EIO)
 	})
 }

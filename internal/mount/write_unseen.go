@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -42,6 +43,7 @@ type unseenCall struct {
 	buffers      int                 // the most that any such entry gives its vector, as of the first part
 	rings        *proc.HeldRings
 	program      *proc.Program
+	isOrphan     atomic.Bool // see orphans
 	told         atomic.Bool // of an error, while its caller lived
 }
 
@@ -69,6 +71,7 @@ func (fs *filesystem) watchUnseen(r *request, f *openFile, call proc.Call, part 
 	}
 	c := &unseenCall{file: f, thread: writer.Thread, serial: part.Call.Serial, next: part.Offset + length, wasShort: length < maxPartBytes}
 	if writer.ServesRing() {
+		fs.hasServedRing.Store(true)
 		if c.rings = c.thread.HoldBusyRings(); f.direct {
 			fs.countPages(f)
 		}
@@ -229,6 +232,24 @@ func (fs *filesystem) vouch(r *request) {
 	if d, found := fs.doubts.Load(r.inode); found && d.(doubt).program.Includes(r.asker()) {
 		fs.doubts.CompareAndDelete(r.inode, d)
 	}
+}
+
+// orphans implements client.OnRoll. The death of a program sends nothing for a file that only its ring has open, until long after it has been reaped.
+func (fs *filesystem) orphans() map[paddock.Inode]client.Verdict {
+	if !fs.hasServedRing.Load() {
+		return nil
+	}
+	verdicts := map[paddock.Inode]client.Verdict{}
+	for _, f := range fs.files.all() {
+		if c := f.unseen.Load(); c != nil && c.rings != nil && !c.isOrphan.Load() && c.thread.HasEnded() {
+			c.isOrphan.Store(true)
+			verdicts[f.Inode()] = func(ctx context.Context) {
+				fs.client.Publish(ctx, f.Inode())
+				fs.settleDoubt(f.Inode())
+			}
+		}
+	}
+	return verdicts
 }
 
 // releaseUnseen is for a RELEASE, which shows that all the open file's calls are over.
