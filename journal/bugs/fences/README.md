@@ -58,6 +58,7 @@
 - [A fence did the dead node's bookkeeping first](bug-a-fence-did-the-dead-nodes-bookkeeping-first.md)
 - [A mount in a new container suspected no lost lock](bug-a-new-container-suspected-no-lost-lock.md)
 - [A container's volume for notes was ignored, and its second mount suspected nobody](bug-a-volume-for-notes-was-ignored.md)
+- [An open that spanned a fence reported no loss](bug-an-open-across-a-fence-reported-no-loss.md)
 
 ## Attempts that failed
 

@@ -97,6 +97,8 @@
 - [A ring's hint published a writev in parts, and a rename overtook a doubt](bug-a-hint-published-a-writev-in-parts.md)
 - [Three edges of writes through a ring](bug-three-edges-of-writes-through-a-ring.md)
 - [A closed file waited with the rename of another](bug-a-closed-file-waited-with-anothers-rename.md)
+- [A rename overtook the loss of a killed ring's write](bug-a-rename-overtook-a-killed-rings-loss.md)
+- [A copy that another thread's execve killed left a complete file](bug-a-copy-that-an-execve-killed-was-complete.md)
 
 ## Attempts that failed
 
