@@ -35,7 +35,7 @@ A first run was void: its inputs were made 9 s late, and the other copies counte
 
 ## The whole
 
-[docs/scale.md](../../docs/scale.md) has the results and the builds. The machines cost 907 core-hours. Those that we kept had lost at most 6.3% of their time in the test (metadata), 7.1% (blocks) and 9.8% (renders).
+[The results](#its-results) and the builds are below. The machines cost 907 core-hours. Those that we kept had lost at most 6.3% of their time in the test (metadata), 7.1% (blocks) and 9.8% (renders).
 **The test predicted little.** One that had lost 5% then lost 67% during the bulk load, which took 309 s.
 
 ### Where the time goes
@@ -78,3 +78,48 @@ Cheaper commits cannot close a gap of 3.6 times. The entries of a busy directory
 - So there is one run of ten minutes and not two, and it is not of the last build. We did not search for the highest rate that holds: it lies between 10,000 and 14,221.
 - The one-directory run came a minute after the power cut, with 3,072 arenas still waiting to be healed, and was not repeated. Its 3,111 a second is far below the 14,000 of one machine, and we cannot say why.
 - No block server was replaced by an empty one, and we did not time how soon the dead mounts' files were usable or their orphans gone.
+
+## Its results
+
+**The target, 40,000 files a second with the slowest 1% within 50 ms, is missed.** A quarter of that rate held for ten minutes, through 800 mounts and with 300 million files present, and the slowest 1% took **1.1 s**.
+A mount was killed or paused each minute. The other mounts got no error, and there was no wrong answer.
+
+![Files a second, and their waits, through the ten minutes](whole-farm/main.svg)
+
+Each row is one run. The raw data has the main job [second by second](whole-farm/main-seconds.csv) and [machine by machine](whole-farm/main-hosts.csv).
+
+| Load | Target | Measured |
+|---|---|---|
+| The main job, for ten minutes | 40,000 files/s; slowest 1% 50 ms | 10,000 files/s; median 58 ms, slowest 1% 1,068 ms |
+| The main job flat out, for 22 s | | 14,221 files/s; median 77 ms, slowest 1% 987 ms |
+| The floor: seven round trips to servers that do nothing, during the ten minutes | | Median 18 to 47 ms, slowest 1% 61 to 209 ms |
+| One directory, 480 mounts, 4 KiB in each file, while the block servers recovered from a power cut | 20,000 files/s; 50 ms | 3,111 files/s; slowest 1% 397 ms |
+| 800 tasks start in one second on new inputs | 99% within 2 s | Median 1.8 s, slowest 1% 6.0 s |
+
+**One server limits the rate.** A fifth of the job's files go to one directory, and a directory has one leader. That server committed 8,200 changes a second, at 32 ms each, and was idle for 19% of the time. The median server committed 450, at 8 ms each.
+**The machines limit the wait.** Their hosts took a median of 8% of their processor time for other guests (steal time), and the render nodes that lost most had the longest waits. No rate can meet 50 ms there, since the floor does not.
+
+The farm had 60 metadata servers in twelve [fixed sets](../../docs/store.md#choosing-the-numbers) of five, 20 block servers, and 80 render nodes with ten mounts each. That shape outlasts the loss of any two metadata servers, and not of any minority.
+All were virtual machines of 8 cores and 32 GiB, with a data disk of 8 GiB and round trips of about 2 ms. They were those of 218 that lost the least time to their hosts in a test beforehand.
+The build was `59f6d934`, with `2d7e4b99` and `5c314c74` on the metadata servers, and after the ten minutes `55cb6202` too. The steps were those of this command:
+
+    SETS=12 FILES=300000000 RATE=10000 WARMUP=45 INIT_FLAGS="--partitions 60" META_FLAGS="--memory 8GiB" \
+        LOAD_FLAGS="--textures 1GiB --writers 8" compare/farm run hosts
+
+Not run on separate machines: 2,000 mounts, a billion files, and frames. A build of format 1 [held 40,000 a second](farm.md), with three replicas and under a lighter load than today's `bench render`.
+
+### When servers failed
+
+These faults came one after another on that farm, at 8,000 files a second, and the power cut at 4,000. No mount but those that were killed or paused got an error, and none gave a wrong answer.
+
+| Fault | What followed |
+|---|---|
+| The busiest leader is killed, for 10 s | No second fell below 90% of the rate. The slowest 1% reached 2.2 s. |
+| A block server is killed, for 10 s | No second fell below 85%. The slowest 1% reached 1.5 s. |
+| A metadata server and a block server are cut off, for 12 s | No second fell below 90%. The slowest 1% reached 2.6 s. |
+| A metadata server gets an empty disk, and 15 s later a tenth of the mounts are killed or paused | The rest kept their rate. The slowest 1% reached 5.8 s, and was under 1 s again 8 s after the second fault. |
+| Every server loses power, and is started again 8 s later | Writes stood for 13 s in all. Every file that had been closed was read back whole. |
+
+`fsck` then found nothing among 300,678,178 files, without reading their data. It first waited five minutes for healing, and then took 74 s.
+**Healing had not ended eleven minutes after the power cut.** It was still checking one arena piece by piece, and the rest waited for that. The likely cause is that the files of `bench populate` have a few bytes each, so that an arena has millions of them.
+The block servers' disks were at most 37% full in the ten minutes, so space came back as fast as it was used.
