@@ -218,3 +218,22 @@ func TestALogIsKeptOnlyWhileSomeMemberLacksIt(t *testing.T) {
 		})
 	}
 }
+
+func TestABusyPartitionKeepsTheLogThatIdleOnesLeaveUnused(t *testing.T) {
+	t.Parallel()
+	const memory = 16 << 20 // of which half is for the logs
+	for _, written := range []int{memory / 4, memory} {
+		simulate(t, 3, 8, func(t *testing.T, c *cluster) {
+			c.config.MemoryBytes = memory
+			c.boot()
+			leader := c.leader(0)
+			c.stop(c.except(leader)[0])
+			fill(c, 0, written)
+			time.Sleep(time.Second)
+			c.stop(leader)
+			if bytes := c.logBytes(leader); bytes < memory/4 || bytes > memory*5/8 {
+				t.Errorf("the leader keeps %d bytes of %d", bytes, written)
+			}
+		})
+	}
+}

@@ -284,8 +284,9 @@ func (s *server) isStaging() bool {
 
 func TestTheLogIsNotCutBeyondWhatTheStateHasFlushed(t *testing.T) {
 	t.Parallel()
-	const bytes = 96 << 10 // more than one of so many partitions keeps of its log, and less than fills a write buffer
+	const bytes = 96 << 10 // more than so small a disk keeps of its logs, and less than fills a write buffer
 	simulate(t, 1, 128, func(t *testing.T, c *cluster) {
+		c.servers[0].usage.Store(&vfs.DiskUsage{TotalBytes: 1 << 20, AvailBytes: 1 << 20})
 		c.boot()
 		fill(c, 0, bytes)
 		time.Sleep(time.Second)

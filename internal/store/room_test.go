@@ -14,8 +14,8 @@ import (
 	"github.com/paddockfs/paddock/internal/store/host/roster"
 )
 
-// A cramped disk is not nearly full, and can spare less than twice what weighDown gives a partition.
-var cramped, roomy = &vfs.DiskUsage{TotalBytes: 1 << 20, AvailBytes: 1 << 20}, &vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
+// A cramped disk is not nearly full, and has no room for what weighDown gives a partition.
+var cramped, roomy = &vfs.DiskUsage{TotalBytes: 1 << 20, AvailBytes: 640 << 10}, &vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30}
 
 // weighDown gives each partition half a MiB, and then each server a cramped disk.
 func (c *cluster) weighDown() {
@@ -88,5 +88,19 @@ func TestASpareWithRoomIsPreferredToAnotherRack(t *testing.T) {
 		if got := c.status(c.leader(0)).Partitions[1].Replicas; !slices.Equal(got, []string{"meta4", "meta5", "meta7"}) {
 			t.Errorf("the second set is %v", got)
 		}
+	})
+}
+
+func TestAServerTakesAReplicaThatFitsOnlyOnceIfNoOtherCan(t *testing.T) {
+	t.Parallel()
+	simulate(t, 4, 4, func(t *testing.T, c *cluster) {
+		c.boot()
+		c.weighDown()
+		for _, s := range c.servers {
+			s.usage.Store(&vfs.DiskUsage{TotalBytes: 4 << 20, AvailBytes: 2 << 20})
+		}
+		time.Sleep(2 * time.Second)
+		c.must(c.changeServers(DrainServer, c.servers[3]))
+		c.eventually("the drain has ended", func() bool { return c.replicasOn(c.servers[3]) == 0 })
 	})
 }

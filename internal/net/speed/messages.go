@@ -21,6 +21,8 @@ type Reading struct {
 	Busy float64
 	// Machine is the same for all processes under one running kernel, or zero if it is not known.
 	Machine uint64
+	// Quota is how many processors' time the process is allowed, or zero if it has no limit. Used is Busy as such a number.
+	Quota, Used float64
 }
 
 // A Delay sums up the means of each of the last few seconds.

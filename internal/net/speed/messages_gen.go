@@ -62,8 +62,8 @@ func (z Delay) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reading) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendDuration(o, z.Stall.Median)
@@ -74,6 +74,8 @@ func (z *Reading) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.Sync.Worst)
 	o = msgp.AppendFloat64(o, z.Busy)
 	o = msgp.AppendUint64(o, z.Machine)
+	o = msgp.AppendFloat64(o, z.Quota)
+	o = msgp.AppendFloat64(o, z.Used)
 	return
 }
 
@@ -170,6 +172,22 @@ func (z *Reading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Quota, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quota")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Used, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Used")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -184,6 +202,6 @@ func (z *Reading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reading) Msgsize() (s int) {
-	s = 1 + 1 + msgp.DurationSize + msgp.DurationSize + 1 + msgp.DurationSize + msgp.DurationSize + msgp.Float64Size + msgp.Uint64Size
+	s = 1 + 1 + msgp.DurationSize + msgp.DurationSize + 1 + msgp.DurationSize + msgp.DurationSize + msgp.Float64Size + msgp.Uint64Size + msgp.Float64Size + msgp.Float64Size
 	return
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -43,7 +44,7 @@ func (r Reading) WhySlow(others []Reading) string {
 		}
 	}
 	switch {
-	case r.Stall.standsOut(slowStall, stalls) && !r.isBusiest(others):
+	case r.Stall.standsOut(slowStall, stalls) && !r.isBusiest(others) && !r.isAtCommonQuota(others):
 		return fmt.Sprintf("its process waits %v on average for its machine to run it", r.Stall.Median.Round(time.Millisecond))
 	case r.Sync.standsOut(slowSync, syncs):
 		return fmt.Sprintf("its disk takes %v to sync", r.Sync.Median.Round(time.Millisecond))
@@ -67,6 +68,15 @@ func (r Reading) isBusiest(others []Reading) bool {
 		bars = append(bars, other.Busy)
 	}
 	return r.Busy > 0.5 || r.Busy > max(0.1, median(bars))
+}
+
+// isAtCommonQuota reports whether the server uses up a quota that is much like most others'. Those would be throttled as it is, if they had its work.
+func (r Reading) isAtCommonQuota(others []Reading) bool {
+	var quotas []float64
+	for _, other := range others {
+		quotas = append(quotas, cmp.Or(other.Quota, math.Inf(1)))
+	}
+	return r.Quota > 0 && r.Used > r.Quota/2 && median(quotas) < 2*r.Quota
 }
 
 var machine = sync.OnceValue(func() uint64 {
@@ -97,6 +107,7 @@ func NewMeter(server *wire.Server, syncSeconds prometheus.Histogram) *Meter {
 func (m *Meter) Run(ctx context.Context, then func(Reading)) {
 	var stalls, syncs [seconds]time.Duration
 	var busy [seconds]float64
+	var quota float64
 	for i := 0; ; i = (i + 1) % seconds {
 		timeBefore, countBefore := m.syncs()
 		var queued time.Duration
@@ -105,7 +116,11 @@ func (m *Meter) Run(ctx context.Context, then func(Reading)) {
 		}
 		took, count := m.syncs()
 		syncs[i] = atDisk((took-timeBefore)/time.Duration(max(count-countBefore, 1)), queued)
-		reading := Reading{delayOf(stalls), delayOf(syncs), slices.Max(busy[:]), machine()}
+		reading := Reading{Stall: delayOf(stalls), Sync: delayOf(syncs), Busy: slices.Max(busy[:]), Machine: machine()}
+		if i == 0 { // it may be changed while the process runs
+			quota = quotaIn(os.DirFS("/"))
+		}
+		reading.Quota, reading.Used = quota, reading.Busy*float64(runtime.NumCPU())
 		if m.reading.Store(&reading); then != nil {
 			then(reading)
 		}

@@ -20,6 +20,7 @@ func TestOnlyAServerThatKeepsStandingOutIsSlow(t *testing.T) {
 	steady, starved := stalls(0, 0, 0, 0, 0), stalls(0, 0, 90*ms, 120*ms, 100*ms)
 	busy := func(r Reading, share float64) Reading { r.Busy = share; return r }
 	on := func(machine uint64, r Reading) Reading { r.Machine = machine; return r }
+	limited := func(r Reading, used, quota float64) Reading { r.Used, r.Quota = used, quota; return r }
 	for name, c := range map[string]struct {
 		own    Reading
 		others []Reading
@@ -35,6 +36,9 @@ func TestOnlyAServerThatKeepsStandingOutIsSlow(t *testing.T) {
 		"starved beside busier ones":      {busy(starved, 0.15), []Reading{busy(steady, 0.3), busy(steady, 0.3)}, true},
 		"just the busiest of one machine": {on(1, busy(starved, 0.3)), []Reading{on(1, busy(steady, 0.25)), on(1, busy(steady, 0.25))}, false},
 		"as busy on a machine of its own": {on(1, busy(starved, 0.3)), []Reading{on(2, busy(steady, 0.25)), on(3, busy(steady, 0.25))}, true},
+		"at a quota that all have":        {limited(starved, 2, 2), []Reading{limited(steady, 1, 2), limited(steady, 1, 2)}, false},
+		"at a quota of its own":           {limited(starved, 2, 2), []Reading{limited(steady, 1, 8), limited(steady, 1, 0)}, true},
+		"starved far below its quota":     {limited(starved, 0.5, 2), []Reading{limited(steady, 1, 2), limited(steady, 1, 2)}, true},
 		"alone":                           {starved, nil, false},
 		"on a slow disk":                  {syncs(50 * ms), []Reading{syncs(ms), syncs(2 * ms)}, true},
 		"on a disk that is no worse":      {syncs(50 * ms), []Reading{syncs(20 * ms), syncs(20 * ms)}, false},

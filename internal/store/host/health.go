@@ -22,7 +22,7 @@ const (
 	sound ailment = iota
 	// missesFollower: it does not hear a server that another does. No transaction needs that one, so the fault may well be there.
 	missesFollower
-	// slow: its machine is slow beside the others.
+	// slow: its machine is slow beside the others, or its link loses packets.
 	slow
 	// missesLeader: it does not hear a leader that another server does, or cannot reach the block servers.
 	// Raft would let it lead on, while the transactions that need both waited for the cut to heal.
@@ -116,6 +116,7 @@ func (n *node) hasSyncedLongerThan(limit tick) bool {
 func (n *node) judgePeers() {
 	peers, most := *n.peers.Load(), 0
 	n.hears = 0
+	steady, dropping := 0, 0
 	for _, peer := range peers {
 		if peer == nil {
 			continue
@@ -124,6 +125,14 @@ func (n *node) judgePeers() {
 		if peer.judge(n.now, n.patience); peer.up {
 			n.hears, most = n.hears+1, max(most, peer.report.Hears)
 		}
+		if peer.keepsDropping(n.now - lossyWithin) {
+			dropping++
+		} else if peer.up {
+			steady++
+		}
+	}
+	if dropping > max(steady, 1) {
+		n.ail(slow, noticeLasts)
 	}
 	if n.hears >= most {
 		n.heardAllAt = n.now

@@ -110,6 +110,8 @@ type report struct {
 	Level int
 	// Unheard has the servers that it does not hear.
 	Unheard []uint16
+	// ReserveBytes is what the disk must have free not to be Full.
+	ReserveBytes int64
 }
 
 // A claim says that a replica leads its partition.

@@ -1897,8 +1897,8 @@ func (z *question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint64(o, z.RosterVersion)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Held)))
 	for za0001 := range z.Held {
@@ -1942,6 +1942,7 @@ func (z *report) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0006 := range z.Unheard {
 		o = msgp.AppendUint16(o, z.Unheard[za0006])
 	}
+	o = msgp.AppendInt64(o, z.ReserveBytes)
 	return
 }
 
@@ -2192,6 +2193,14 @@ func (z *report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReserveBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReserveBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2214,7 +2223,7 @@ func (z *report) Msgsize() (s int) {
 	for za0003 := range z.Ends {
 		s += z.Ends[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Int64Size)) + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.HeardLeaders) * (msgp.Uint16Size)) + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unheard) * (msgp.Uint16Size))
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.Int64Size)) + msgp.Uint64Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (len(z.HeardLeaders) * (msgp.Uint16Size)) + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Unheard) * (msgp.Uint16Size)) + msgp.Int64Size
 	return
 }
 

@@ -22,8 +22,8 @@ const (
 	// relapse lengthens it, so one that flaps is soon left alone.
 	minProbation = 2 * second
 	maxProbation = 300 * second
-	// A server is unsteady if it has fallen silent three times in unsteadyWithin.
-	unsteadyWithin = 30 * second
+	// A peer is unsteady if it has dropped three times in unsteadyWithin. If most have in lossyWithin, this server's own link is to blame.
+	unsteadyWithin, lossyWithin = 30 * second, 10 * second
 )
 
 // A peer is another metadata server.
@@ -46,7 +46,8 @@ type peer struct {
 	// deafSince is when it was last down, or said that it heard anybody.
 	deafSince      tick
 	up, isCallable bool
-	// droppedAt has the last times that it fell silent, oldest first.
+	// inTouch says that it and this server hear each other, and droppedAt has the last times that they ceased to, oldest first.
+	inTouch   bool
 	droppedAt [3]tick
 	// reached is the last mark that it has shown, of those that this server has not lost.
 	reached witness.Mark
@@ -90,11 +91,12 @@ func (p *peer) judge(now, patience tick) {
 	if now-p.heardBackAt > patience/2 || !p.isCallable {
 		p.back.Store(nil)
 	}
-	if p.up && now-p.heardAt >= patience {
-		p.droppedAt[copy(p.droppedAt[:], p.droppedAt[1:])] = now
-	}
 	if p.up = now-p.heardAt < patience; !p.up || p.report.Hears > 0 {
 		p.deafSince = now
+	}
+	wasInTouch := p.inTouch
+	if p.inTouch = p.up && !slices.Contains(p.report.Unheard, uint16(p.us)); wasInTouch && !p.inTouch {
+		p.droppedAt[copy(p.droppedAt[:], p.droppedAt[1:])] = now
 	}
 	switch well := p.up && len(p.report.Held) > 0 && !p.report.Unwell; {
 	case well && p.wellSince == 0:
@@ -107,9 +109,7 @@ func (p *peer) judge(now, patience tick) {
 	}
 }
 
-func (p *peer) isUnsteady(now tick) bool {
-	return p.droppedAt[0] != 0 && now-p.droppedAt[0] < unsteadyWithin
-}
+func (p *peer) keepsDropping(since tick) bool { return p.droppedAt[0] > max(since, 0) }
 
 func (p *peer) isTrusted(now tick) bool { return p.wellSince != 0 && now-p.wellSince >= p.probation }
 
@@ -253,6 +253,7 @@ func (n *node) report() *report {
 	r.Ailment, r.Unwell, r.Hung = uint8(own), own != sound, own == hung
 	r.WantsAttestations, r.WantedPatience = n.now < n.askUntil, n.wantedPatience.Load()
 	r.SpareBytes, r.Sizes, r.Mark = n.spareBytes.Load(), n.replicaSizes(), n.reportedMark()
+	r.ReserveBytes = n.reserveBytes.Load()
 	if !n.started {
 		return r
 	}

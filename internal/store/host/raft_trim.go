@@ -12,7 +12,7 @@ import (
 )
 
 // A log is cut at checkpoints. Entries go as soon as every member has them, and the state has flushed them.
-// Until then a replica keeps the node's logBytes of them, and a leader up to catchUpFactor times that for a follower that is catching up.
+// Until then a replica keeps the node's logBytes of them, and what the other replicas leave unused. A leader keeps up to catchUpFactor times logBytes for a follower that is catching up.
 const (
 	leastCheckpoints   = 4
 	maxCheckpointBytes = 4 << 20
@@ -26,12 +26,23 @@ func (g *group) excessBytes() int {
 	return len(g.checkpoints)*g.node.checkpointBytes() - g.node.logBytes
 }
 
+// logsFit reports whether all the logs together are within their shares. One busy partition's own would outlast only a short pause.
+func (n *node) logsFit() bool {
+	checkpoints := 0
+	for p := range n.slots {
+		if g := n.slots[p].group; g != nil {
+			checkpoints += len(g.checkpoints)
+		}
+	}
+	return checkpoints*n.checkpointBytes() <= n.logBytes*len(n.slots)
+}
+
 // trimLog lets go of the entries that nobody is likely to need.
 func (g *group) trimLog() {
 	start := g.log.Start
 	for len(g.checkpoints) > 0 {
 		oldest := g.checkpoints[0]
-		if oldest.Index > g.log.Progress.Applied.Index || !g.isUnneeded(oldest) && (g.excessBytes() <= 0 || g.isAwaited(oldest.Index)) {
+		if oldest.Index > g.log.Progress.Applied.Index || !g.isUnneeded(oldest) && (g.excessBytes() <= 0 || g.node.logsFit() || g.isAwaited(oldest.Index)) {
 			break
 		}
 		g.checkpoints, g.log.Start = g.checkpoints[1:], oldest

@@ -27,7 +27,7 @@ func (n *node) replicaSizes() []int64 {
 
 // Room returns what the servers have said of their disks.
 func (s *Status) Room() *roster.Room {
-	room := &roster.Room{Spare: maps.Clone(s.spareBytes), Sizes: s.sizes}
+	room := &roster.Room{Spare: maps.Clone(s.spareBytes), Slack: s.slackBytes, Sizes: s.sizes}
 	for _, p := range s.Partitions {
 		room.Holders = append(room.Holders, p.Replicas)
 	}

@@ -26,9 +26,10 @@ type Status struct {
 	// Seats are this server's witnesses. One of level 1 gives neither these nor SpareBytes.
 	Seats *witness.Seats
 
-	// These are not sent. Sizes has the bytes of each partition's largest replica, and spareBytes is as in each server's report.
+	// These are not sent. Sizes has the bytes of each partition's largest replica, and the next two are as in roster.Room.
 	sizes        []int64
 	spareBytes   map[string]int64
+	slackBytes   map[string]int64
 	inLeaderless map[string]bool
 }
 
@@ -75,7 +76,7 @@ type PartitionStatus struct {
 }
 
 func (n *node) status() *Status {
-	status, lacking := &Status{sizes: make([]int64, len(n.slots)), spareBytes: map[string]int64{}, inLeaderless: map[string]bool{}}, map[roster.ServerID]bool{}
+	status, lacking := &Status{sizes: make([]int64, len(n.slots)), spareBytes: map[string]int64{}, slackBytes: map[string]int64{}, inLeaderless: map[string]bool{}}, map[roster.ServerID]bool{}
 	status.Seats, status.SpareBytes = n.presentSeats(), n.spareBytes.Load()
 	for i := range n.slots {
 		p := paddock.Partition(i)
@@ -108,14 +109,14 @@ func (n *node) status() *Status {
 		if peer := n.peer(id); id == n.self {
 			m.Waiting, m.Full, m.Hung = !n.started, n.full.Load(), n.isHung()
 			m.Awaits, m.StandingBy, m.NoteHung = n.awaitedWitnesses(), n.standingBy || n.parked != nil, n.isNoteHung()
-			status.noteSpace(m.Name, status.SpareBytes, n.replicaSizes())
+			status.noteSpace(m.Name, status.SpareBytes, n.reserveBytes.Load(), n.replicaSizes())
 		} else if m.Up {
 			m.Waiting, m.Full, m.Hung = len(peer.report.Held) == 0, peer.report.Full, peer.report.Hung
 			m.Deaf = n.now-peer.deafSince > max(second, n.patience)
 		}
 		if peer := n.peer(id); peer != nil && len(peer.report.Sizes) > 0 { // its last word, even if it is down
-			m.Unsteady = peer.isUnsteady(n.now)
-			status.noteSpace(m.Name, peer.report.SpareBytes, peer.report.Sizes)
+			m.Unsteady = peer.keepsDropping(n.now - unsteadyWithin)
+			status.noteSpace(m.Name, peer.report.SpareBytes, peer.report.ReserveBytes, peer.report.Sizes)
 		}
 		if !server.Removed {
 			status.Members = append(status.Members, m)
@@ -127,10 +128,13 @@ func (n *node) status() *Status {
 // IsInLeaderless reports whether the server belongs in a partition that has no leader.
 func (s *Status) IsInLeaderless(server string) bool { return s.inLeaderless[server] }
 
-func (s *Status) noteSpace(server string, spareBytes int64, sizes []int64) {
-	s.spareBytes[server] = spareBytes
+func (s *Status) noteSpace(server string, spareBytes, reserveBytes int64, sizes []int64) {
+	s.spareBytes[server], s.slackBytes[server] = spareBytes, reserveBytes
 	for p := range min(len(sizes), len(s.sizes)) {
 		s.sizes[p] = max(s.sizes[p], sizes[p])
+		if !slices.Contains(s.Partitions[p].Replicas, server) { // it is about to be deleted, or is counted as owed
+			s.slackBytes[server] += sizes[p]
+		}
 	}
 }
 

@@ -13,6 +13,9 @@
 - [A late reply kept a server with a closed port in office](bug-a-late-reply-passed-for-an-open-port.md)
 - [A replica that was cut from its leader stayed behind for good](bug-a-replica-cut-from-its-leader-stayed-behind.md)
 - [A metadata server took six times its `--memory`](bug-a-server-took-six-times-its-memory.md)
+- [Equal servers under a CPU quota passed their leads round](bug-servers-under-a-cpu-quota-passed-their-leads-round.md)
+- [A busy partition kept two seconds of log](bug-a-busy-partition-kept-two-seconds-of-log.md)
+- [A leader on a lossy link is slow to give way](open-a-lossy-leader-is-slow-to-give-way.md)
 - [A full leader kept its lead](bug-a-full-leader-kept-its-lead.md)
 - [A mount believed servers that had gone back](bug-a-mount-believed-servers-that-had-gone-back.md)
 - [A quick start on an empty directory made the real disk old](bug-a-quick-empty-start-made-the-real-disk-old.md)

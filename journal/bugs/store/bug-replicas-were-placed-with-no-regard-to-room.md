@@ -12,6 +12,8 @@
 
 **What we got wrong.** At first a server that was added for a waiting rebuild took its share from the live servers. It could then not take the dead one's replica of the same partition, and the rebuild waited on. Replicas that must move are now placed first.
 
-**Tests.** `TestNoServerIsGivenAReplicaThatItLacksRoomFor`, `TestASpareWithRoomIsPreferredToAnotherRack`, `lost-server-fills-no-other-disks` and `spare-with-room-takes-a-lost-servers-place`.
+A tester then showed a regression. On disks that were 78% full, the live servers could not take back what they had given to a fourth, so a dead third was never replaced. A replica that must move, and fits twice nowhere, now goes where it fits once without making the disk nearly full.
+
+**Tests.** `TestAServerTakesAReplicaThatFitsOnlyOnceIfNoOtherCan`, `added-server-replaces-a-dead-one-of-three`, `TestNoServerIsGivenAReplicaThatItLacksRoomFor`, `TestASpareWithRoomIsPreferredToAnotherRack`, `lost-server-fills-no-other-disks` and `spare-with-room-takes-a-lost-servers-place`.
 
 That question also opens the connection early. `TestALearnerThatLeavesAndRejoinsDuringItsSnapshotCatchesUp` then found the cluster healthy before the leader had heard the new server, so it now waits for that.

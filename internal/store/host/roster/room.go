@@ -6,12 +6,12 @@ import (
 )
 
 // ErrNoRoom says that a leaving server's replicas fit on no other.
-var ErrNoRoom = errors.New("no other metadata server has room for twice the replicas that it would be given; add one, or enlarge their disks")
+var ErrNoRoom = errors.New("no other metadata server has room for the replicas; add one, or enlarge their disks")
 
 // A Room is what is known of the servers' disks. A nil Room knows nothing, and so everything fits.
 type Room struct {
-	// Spare has the bytes that each server can spare, by name, if it has said so.
-	Spare map[string]int64
+	// Spare has the bytes that each server can spare, by name, if it has said so. Slack is how many more it could take before it was nearly full.
+	Spare, Slack map[string]int64
 	// Sizes has the bytes of each row of a placement, and Holders the names of the servers that have it already.
 	Sizes   []int64
 	Holders [][]string
@@ -22,7 +22,7 @@ func (room *Room) bySets(r *Roster, sets [][]ServerID) *Room {
 	if room == nil {
 		return nil
 	}
-	merged, isBegun := &Room{room.Spare, make([]int64, len(sets)), make([][]string, len(sets))}, make([]bool, len(sets))
+	merged, isBegun := &Room{room.Spare, room.Slack, make([]int64, len(sets)), make([][]string, len(sets))}, make([]bool, len(sets))
 	for p, place := range r.Placement {
 		set := indexOfSet(sets, place)
 		merged.Sizes[set] += room.Sizes[p]
@@ -84,6 +84,18 @@ func (l *load) takers(row int, servers []ServerID) []ServerID {
 	return slices.DeleteFunc(without(servers, l.roster.Placement[row]), func(id ServerID) bool {
 		holds := l.room != nil && slices.Contains(l.room.Holders[row], l.roster.NameOf(id))
 		return !holds && !l.affords(id, l.cost(row, id))
+	})
+}
+
+// rescuers returns the takers of a replica that must move or, if there are none, the servers on which it fits once.
+// Otherwise a server could not take back what it had just given to a new one, and no other could be replaced.
+func (l *load) rescuers(row int, servers []ServerID) []ServerID {
+	if takers := l.takers(row, servers); len(takers) > 0 {
+		return takers
+	}
+	return slices.DeleteFunc(without(servers, l.roster.Placement[row]), func(id ServerID) bool {
+		name := l.roster.NameOf(id)
+		return (l.owed[id]+l.cost(row, id))/2-l.room.Slack[name] > l.room.Spare[name]
 	})
 }
 

@@ -165,12 +165,15 @@ func (r *Roster) rebalance(room *Room) {
 // moveReplica moves one of a partition's replicas, if it must or if it can go from a fullest server to an emptiest that has room.
 func (l *load) moveReplica(row int, active []ServerID) bool {
 	place, takers, held := l.roster.Placement[row], l.takers(row, active), l.held
+	from := slices.IndexFunc(place, func(id ServerID) bool { return !slices.Contains(active, id) })
+	if from >= 0 {
+		takers = l.rescuers(row, active)
+	}
 	if len(takers) == 0 {
 		return false
 	}
 	byLoad := func(a, b ServerID) int { return cmp.Compare(held[a], held[b]) }
 	to := slices.MinFunc(takers, byLoad)
-	from := slices.IndexFunc(place, func(id ServerID) bool { return !slices.Contains(active, id) })
 	if from < 0 {
 		from = slices.Index(place, slices.MaxFunc(place, byLoad))
 		most, least := held[slices.MaxFunc(active, byLoad)], held[slices.MinFunc(slices.Concat(takers, place), byLoad)]

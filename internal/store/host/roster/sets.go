@@ -93,8 +93,11 @@ func (r *Roster) Refilled(server Server, domainOf func(name, addr string) string
 				}
 				return cost + l.held[id]
 			}
-			best := member
-			for _, id := range l.takers(row, active) {
+			best, takers := member, l.takers(row, active)
+			if !slices.Contains(active, member) {
+				takers = l.rescuers(row, active)
+			}
+			for _, id := range takers {
 				if !slices.Contains(active, best) || cost(id) < cost(best) {
 					best = id
 				}
