@@ -126,12 +126,13 @@ func (fs *filesystem) created(r *request, handle *client.Handle, flags uint32, a
 // opened chooses how the kernel treats a file. If it fails, it releases the handle.
 //
 // Except for inputs, reads and writes bypass the page cache: a read of pages can return their padding, and a write changes them before it asks.
-// But before Linux 6.6 only cached files can be mapped shared.
+// But before Linux 6.6 only cached files can be mapped shared. A scanner does without that during a recall, which would hold back its pages.
 func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, out *fuse.OpenOut) error {
 	mode := flags & syscall.O_ACCMODE
 	f := &openFile{Handle: handle, record: fs.inodes.Use(handle.Inode()), reads: mode != syscall.O_WRONLY, stores: mode == syscall.O_RDWR,
 		syncs: flags&syscall.O_DSYNC != 0}
-	f.scans = fs.isScanners(r)
+	shunsPages := !fs.mapsDirectFiles && f.record.IsRecalled()
+	f.scans = (shunsPages || fs.inodes.SharesMemory()) && isScanners(r)
 	f.caughtUp.Store(handle.LastAttr().Version)
 	if f.reads && f.record.AwaitsLanding() && r.asker().IsIn(unix.SYS_IOCTL) { // as by chattr(1), which opens the file under its lock
 		f.record.Locked()
@@ -150,9 +151,10 @@ func (fs *filesystem) opened(r *request, handle *client.Handle, flags uint32, ou
 		fs.release(f)
 		return err
 	}
-	switch f.input = fs.openInput(r, f, flags); {
+	shunsPages = shunsPages && f.scans && !f.stores
+	switch f.input = !shunsPages && fs.openInput(r, f, flags); {
 	case f.input:
-	case f.reads && !fs.mapsDirectFiles || fs.syncsThroughPages(r, f, flags):
+	case f.reads && !fs.mapsDirectFiles && !shunsPages || fs.syncsThroughPages(r, f, flags):
 		handle.WritesThroughPages()
 	default:
 		out.OpenFlags, f.direct = out.OpenFlags|fuse.FOPEN_DIRECT_IO, true

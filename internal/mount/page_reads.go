@@ -90,8 +90,8 @@ func (fs *filesystem) readsUnderDelegation(r *request, f *openFile) (bool, error
 // isScanners reports whether fanotify is opening the file for a listener, such as an on-access scanner.
 //
 // No map tells a scanner what to read. And it must not wait for a delegation, since a recall's own opens of the file wait for its verdict.
-func (fs *filesystem) isScanners(r *request) bool {
-	return fs.inodes.SharesMemory() && r.asker().Call().IsRead() && r.asker().Stack().ReadsFanotify()
+func isScanners(r *request) bool {
+	return r.asker().Call().IsRead() && r.asker().Stack().ReadsFanotify()
 }
 
 // readDirect leaves no memory map of the file behind what it has read.

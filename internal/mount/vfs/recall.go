@@ -141,3 +141,10 @@ func (f *File) takeLock(lock *inodeLock) {
 		}
 	}
 }
+
+// IsRecalled reports whether the file's delegation is being given back.
+func (f *File) IsRecalled() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.recalled
+}
