@@ -18,4 +18,5 @@ So every recall of a map now has its pages reclaimed once, which spares those th
 `first-message-from-a-stranger-survives` then lost none of 40. It provokes a race, so the checks do not run it.
 
 That makes a turn of a map between two nodes slower: 84 ms against 71, and 120 against 78 if two processes share it, on a busy machine.
+Pages that two processes have mapped are never reclaimed, so each of their recalls searches. On a machine with a load of 60 to 150, `locked-mapping-loses-no-update` took 68 and 86 s before, and twice passed its limit of 100 s afterwards, with no verdict. It was not timed on an idle one.
 `/proc` shows no call of a thread that has a processor. Such a sender is missed, and its bytes are safe only because it fills its 1,024 pages before they are dropped, or sleeps and is seen.

@@ -15,7 +15,7 @@
 | "Attempt: store all of a long read before its first part is answered" | 0 | Four times as slow. It fetched its steps in turn, and checked each 64 KiB on a thread of its own. It also missed a call that began where the last had ended. |
 | The rest is read as its parts would be, with read-ahead, and only memory that may be a shared map is checked | 0 | Two more copies of each byte after the first part |
 
-On a busy machine, with two runs of nine reads each, 64 MiB in one call took 149 and 171 ms against 153 and 98. In calls of 4 MiB it took 102 and 107 against 112 and 110, and in calls of 1 MiB, 73 and 69 against 89 and 88.
+On a shared machine, 64 MiB in one call took 86 and 85 ms against 72 and 67. In calls of 4 MiB it took 80 and 78 against 72 and 73, and in calls of 1 MiB, 58 and 64 against 64 and 68. Each figure is the median of nine reads.
 
 **Test.** `read-beside-a-truncation-has-a-true-length`.
 
