@@ -10,6 +10,6 @@
 Pruning also follows the rule of background jobs now: its batches go by bytes, a row that fails keeps no other, and `status` names the snapshot.
 Our first version read the index in one transaction and struck the request out in another. A deletion that committed between the two was never pruned, which a new test showed in 13 runs of 20.
 
-**Siblings.** Deletes beneath a snapshot take room too, and no pace would give it back. The runbook says to delete snapshots first. Purges and plain deletes already work on such a disk, by their own cases.
+**Siblings.** Deletes beneath a snapshot take room too, and no pace would give it back. In three runs they left 23, 21 and 10 MiB of the script's 26, so a larger show could still fill such a disk. The runbook and `status` say to delete snapshots first. Purges and plain deletes already work on such a disk, by their own cases.
 
 **Test.** `TestPruningSlowsDownForAnyNearlyFullDiskAndEnds`.

@@ -6,7 +6,7 @@
 
 **Cause.** Each step of 512 extents scanned from offset 0, over the tombstones of all the earlier steps.
 
-**Fix.** The cut stores how far it has come. An older leader may drop that field, and then only starts from 0 again.
+**Fix.** The cut stores how far it has come. An older leader may drop that field, and then only starts from 0 again. On three shared cores, 200,000 extents took 9.9 s in place of 23.7 s, in one run each.
 
 **Siblings.** A plain truncation takes its extents from the end and lowers the size, and a punch stores its place.
 
