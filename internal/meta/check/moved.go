@@ -96,7 +96,7 @@ func (c *checker) releaseOrphans(ctx context.Context) error {
 		if !plan.Salvaged {
 			continue
 		}
-		request := &releaseRequest{Partition: paddock.Partition(p), Checker: c.lease.Epoch()}
+		request := &releaseRequest{Partition: paddock.Partition(p), Checker: c.lease.Epoch(), OfSettings: true}
 		if _, err := route.Call(ctx, c.router, request.Partition, releaseMethod, request); err != nil {
 			return err
 		}
@@ -108,6 +108,9 @@ func (e *examiner) release(ctx context.Context, request *releaseRequest) (*wire.
 	p := request.Partition
 	if !e.store.Leads(p) {
 		return nil, paddock.ErrNotLeader
+	}
+	if !request.OfSettings { // no later run would look at them
+		return nil, fmt.Errorf("%w: this fsck is older than the servers, and cannot check all that the salvage forgot; run it again with their program", paddock.ErrVersion)
 	}
 	return nil, e.store.Update(ctx, p, func(tx kv.Tx) error {
 		tx.Delete(schema.Salvaged.Key(p))

@@ -251,6 +251,8 @@ type doubtsReply struct {
 type releaseRequest struct {
 	Partition paddock.Partition
 	Checker   paddock.Epoch
+	// OfSettings says that the checker has compared the settings with their copies. One of level 1 does not.
+	OfSettings bool
 }
 
 type mendRequest struct {

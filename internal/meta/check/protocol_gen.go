@@ -1215,8 +1215,8 @@ func (z *planRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *releaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Partition.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Partition")
@@ -1227,6 +1227,7 @@ func (z *releaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Checker")
 		return
 	}
+	o = msgp.AppendBool(o, z.OfSettings)
 	return
 }
 
@@ -1255,6 +1256,14 @@ func (z *releaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OfSettings, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OfSettings")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1269,7 +1278,7 @@ func (z *releaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *releaseRequest) Msgsize() (s int) {
-	s = 1 + z.Partition.Msgsize() + z.Checker.Msgsize()
+	s = 1 + z.Partition.Msgsize() + z.Checker.Msgsize() + msgp.BoolSize
 	return
 }
 
