@@ -215,8 +215,8 @@ func TestSmallMovesWithinAFullQuotaLetNoCallIn(t *testing.T) {
 		m, other := c.Mounts[0], c.Mounts[1]
 		c.mkdirs("show", "show/a", "show/a/b", "show/a/b/c", "show/a/b/c/d", deep)
 		c.Must(m.writeAt("show/cache", 2<<20, 0))
-		c.Must(m.writeAt("show/note", 1000, 0))
-		c.Must(m.setQuota("show", schema.Quota{Bytes: 2<<20 + 500}))
+		c.Must(m.writeAt("show/note", 20, 0))
+		c.Must(m.setQuota("show", schema.Quota{Bytes: 2<<20 + 10}))
 		c.awaitRenewals()
 		c.Must(m.Rename("show/note", deep+"/note", 0))
 		for range 100 {
@@ -280,5 +280,54 @@ func TestTotalsAndFreeingEndByThemselvesThoughCommitsAreSlow(t *testing.T) {
 		c.Must(m.Rename(dir+"/frame", "frame", 0))
 		c.Must(m.RemoveAll("."))
 		c.Await("no work is left", time.Minute, func() bool { return c.rowsIn(schema.PendingUsage)+c.rowsIn(schema.UnlinkedInodes) == 0 })
+	})
+}
+
+func TestAQuotaThatIsFarFromFullCostsNoQuickRounds(t *testing.T) {
+	prepares := map[uint64]int64{}
+	for _, limit := range []uint64{0, 1 << 40, 50_000} {
+		Run(t, Usual(), func(c *Cluster) {
+			c.mkdirs("show", "show/seq", "show/seq/shot")
+			c.Must(c.Mounts[0].setQuota("show", schema.Quota{Files: limit}))
+			var count atomic.Int64
+			c.Watch(func(a Answer) {
+				if a.Method == "store.Prepare" {
+					count.Add(1)
+				}
+			})
+			for i := range 400 {
+				if i == 200 {
+					count.Store(0) // the bursts are spent
+				}
+				c.Must(c.Mounts[0].writeAt(fmt.Sprint("show/seq/shot/", i), 1, 0))
+				time.Sleep(100 * time.Millisecond)
+			}
+			prepares[limit] = count.Load()
+		})
+	}
+	if none, far, near := prepares[0], prepares[1<<40], prepares[50_000]; far > 2*none || near < 4*none {
+		t.Errorf("the totals took %d transactions with no quota, %d with a large one, and %d with a small one", none, far, near)
+	}
+}
+
+func TestALargeMoveDoesNotWaitForTheDirectoryAboveBothItsEnds(t *testing.T) {
+	shape := Usual()
+	shape.putOnSets()
+	Run(t, shape, func(c *Cluster) {
+		c.AwaitHealth()
+		m, isSound := c.Mounts[0], func(p paddock.Partition) bool { return p == paddock.Control }
+		show := c.mkdirIn(".", isSound)
+		shot := c.mkdirIn(show, func(p paddock.Partition) bool { return p == 1 })
+		staging, final := c.mkdirIn(shot, isSound), c.mkdirIn(shot, isSound)
+		c.Must(m.setQuota(show, schema.Quota{Files: 1000}))
+		c.Must(m.writeAt(staging+"/frame", 1, 0))
+		c.Must(m.Rename(staging+"/frame", final+"/frame", 0))
+		request := api.RenameRequest{FromDir: c.numberOf(final), FromName: "frame", ToDir: c.numberOf(staging), ToName: "frame"}
+		restart := Together(c.Metas[3:], (*Node).Kill)
+		time.Sleep(5 * time.Second)
+		c.Must(m.Client().Rename(c.ctx, root, request))
+		restart()
+		c.AwaitHealth()
+		c.CheckTotals(".")
 	})
 }

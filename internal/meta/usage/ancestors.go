@@ -192,3 +192,9 @@ func (t *term) quotaOf(ctx context.Context, dir paddock.Inode) schema.Quota {
 	}
 	return schema.Quota{}
 }
+
+// isReadable is false of a directory whose partition is absent, or did not answer when it was last asked for it.
+func (t *term) isReadable(dir paddock.Inode) bool {
+	known, ok := t.parents.Peek(dir)
+	return t.exists(dir) && t.knownAway(dir.Partition()) == nil && (!ok || !known.readAt.IsZero())
+}

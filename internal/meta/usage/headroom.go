@@ -26,7 +26,7 @@ const (
 
 	// A move is large from this share of a limit, and a reservation from this share of what is left. Smaller ones are counted as writes are.
 	// It takes 16,384 of those within the second or two that the totals trail by to use up what is left.
-	largeMoveShare        = 1 << 10
+	largeMoveShare        = 1 << 16
 	largeReservationShare = 1 << 14
 )
 
@@ -160,9 +160,9 @@ func (k *Keeper) Mover(ctx context.Context, home paddock.Partition) namespace.Mo
 			}
 			left := t.lineage(ctx, from)
 			if shared := slices.IndexFunc(left, func(id paddock.Inode) bool { return slices.Contains(above, id) }); shared >= 0 {
-				return left[shared], slices.Contains(left, dir)
+				return left[shared], slices.Contains(left, dir) && t.isReadable(left[shared]) // or else neither half gets past it
 			}
-			return dir, true // a partition on the way is absent, and would keep the subtraction
+			return dir, above[len(above)-1] == paddock.Root // a partition on the old path is absent, and would keep the subtraction
 		}
 		return 0, false
 	}

@@ -19,6 +19,8 @@ const statesPerRead = 1024
 type news struct {
 	// bits has each bit that some state has.
 	bits atomic.Int64
+	// version rises whenever a row is heard of.
+	version atomic.Uint64
 
 	mu     sync.RWMutex
 	states map[paddock.Inode]schema.QuotaState
@@ -56,6 +58,7 @@ func (n *news) learn(states map[paddock.Inode]schema.QuotaState) {
 		bits |= state
 	}
 	n.bits.Store(int64(bits))
+	n.version.Add(1)
 }
 
 // followStates keeps the term's news equal to the partition's rows, and has each change of an original copied.

@@ -23,7 +23,7 @@ import (
 
 const (
 	// A round takes a transaction for each partition that it carries something to, however many files have changed.
-	// So a partition that stays busy has a round only every roundEvery, or every quotaRoundEvery if the filesystem has a quota.
+	// So a partition that stays busy has a round only every roundEvery, and one for its urgent amounts every quotaRoundEvery if the filesystem has a quota.
 	// One that has been quiet may have burstRounds of them a roundPause apart, which is enough for most trees.
 	roundEvery      = 2 * time.Second
 	quotaRoundEvery = 250 * time.Millisecond
@@ -42,22 +42,27 @@ const (
 
 // rollAlways carries up whatever becomes pending.
 func (t *term) rollAlways() {
-	pace := rate.NewLimiter(rate.Every(roundEvery), burstRounds)
+	pace, usual := rate.NewLimiter(rate.Every(roundEvery), burstRounds), rate.NewLimiter(rate.Every(roundEvery), burstRounds)
 	for wait.For(t.ctx, roundPause) {
 		end, err := take(t.ctx, t.rolling)
 		if err != nil {
 			return
 		}
+		hasQuotas := t.told.any() != 0
+		isQuick := hasQuotas && usual.Tokens() < 1
 		keys, scanning := t.pending.Take(t.ctx)
-		flights, _ := t.round(slices.DeleteFunc(dirsOf(keys), t.carrying.IsResting)) // its job has the failures
+		flights, isAnyLeft, _ := t.round(slices.DeleteFunc(dirsOf(keys), t.carrying.IsResting), isQuick) // its job has the failures
 		end()
 		switch {
-		case len(flights) > 0:
+		case len(flights) > 0 || isAnyLeft:
 			ctx, cancel := context.WithTimeout(t.ctx, roundPatience)
 			awaitLanding(ctx, flights)
 			cancel()
+			if !isQuick {
+				usual.Allow()
+			}
 			every := roundEvery
-			if t.told.any() != 0 {
+			if hasQuotas {
 				every = quotaRoundEvery
 			}
 			pace.SetLimit(rate.Every(every))
@@ -113,7 +118,8 @@ func awaitLanding(ctx context.Context, flights []*flight) (err error) {
 }
 
 // round starts one step with what is pending for each directory that has none under way. It needs rolling.
-func (t *term) round(dirs []paddock.Inode) (started []*flight, _ error) {
+// A quick one leaves in the backlog what is not urgent.
+func (t *term) round(dirs []paddock.Inode, isQuick bool) (started []*flight, isAnyLeft bool, _ error) {
 	t.mu.Lock()
 	dirs = slices.DeleteFunc(dirs, func(dir paddock.Inode) bool {
 		f := t.flights[dir]
@@ -124,25 +130,30 @@ func (t *term) round(dirs []paddock.Inode) (started []*flight, _ error) {
 	})
 	t.mu.Unlock()
 	if len(dirs) == 0 {
-		return nil, nil
+		return nil, false, nil
 	}
 	steps, err := t.plan(dirs)
 	if err != nil {
 		t.carrying.Note(err, dirs...)
-		return nil, err
+		return nil, false, err
 	}
 	var idle []paddock.Inode
 	flights := map[course]*flight{}
 	t.mu.Lock()
 	if t.ctx.Err() != nil {
 		t.mu.Unlock()
-		return nil, paddock.ErrNotLeader
+		return nil, false, paddock.ErrNotLeader
 	}
 	for _, dir := range dirs {
 		step, moves := steps[dir]
 		if !moves {
 			delete(t.setbacks, dir)
 			idle = append(idle, dir)
+			continue
+		}
+		if isQuick && !t.isUrgent(dir, step.amount) {
+			t.carryAgain(dir)
+			isAnyLeft = true
 			continue
 		}
 		c := course{step.stop, t.setbacks[dir]}
@@ -163,7 +174,7 @@ func (t *term) round(dirs []paddock.Inode) (started []*flight, _ error) {
 	t.carrying.Note(nil, idle...)
 	// A call may have carried its own amount through a quota's directory.
 	t.due.add(slices.DeleteFunc(idle, func(dir paddock.Inode) bool { return dir.Partition() != t.partition || t.told.of(dir) == 0 })...)
-	return started, nil
+	return started, isAnyLeft, nil
 }
 
 type plannedStep struct {
@@ -264,7 +275,7 @@ func (t *term) rollNow(ctx context.Context, more []kv.Key, carried *uint64) (has
 	t.mu.Lock()
 	earlier := slices.Collect(maps.Values(t.flights))
 	t.mu.Unlock()
-	started, err := t.round(dirsOf(slices.Sorted(slices.Values(append(keys, more...)))))
+	started, _, err := t.round(dirsOf(slices.Sorted(slices.Values(append(keys, more...)))), false)
 	if len(earlier) > 0 {
 		t.carried++ // since the round may have passed over something
 	}

@@ -1,7 +1,7 @@
 // Package usage keeps the totals of directories, and decides what their quotas refuse.
 // fs/namespace/sizes.go and quotas.go have the invariants. Each partition's leader has these duties:
 //
-//   - It carries what is pending up to the parents (rollup.go).
+//   - It carries what is pending up to the parents (rollup.go), sooner if a quota needs that (pace.go).
 //   - It charges the inodes that a format before 6 stored (upgrade.go).
 //   - It finds out when a quota of one of its directories fills or has room again (judge.go), and tells every partition (copies.go).
 //   - It remembers what its own has been told (news.go).
@@ -74,6 +74,8 @@ type term struct {
 	told *news
 	// due has the quotas whose totals have moved, and reviews those whose rows have changed or are only being checked.
 	due, reviews *queue
+	// surveys has the directories whose slack is wanted.
+	surveys *queue
 	// rolling, judging and comparing each hold a value for everybody who is at that work.
 	rolling, judging, comparing chan struct{}
 
@@ -87,6 +89,7 @@ type term struct {
 	// flights has the directories whose amounts are on their way, and setbacks how often each has lately been in a batch that failed.
 	flights  map[paddock.Inode]*flight
 	setbacks map[paddock.Inode]int
+	slacks   map[paddock.Inode]slack
 	// A link's errand is taken out as it begins to run.
 	errands map[link]*errand
 	running map[link]bool
@@ -114,7 +117,7 @@ func Start(config Config) *Keeper {
 }
 
 func (k *Keeper) lead(ctx context.Context, p paddock.Partition) {
-	t := &term{Keeper: k, ctx: ctx, partition: p, told: newNews(), due: newQueue(), reviews: newQueue(),
+	t := &term{Keeper: k, ctx: ctx, partition: p, told: newNews(), due: newQueue(), reviews: newQueue(), surveys: newQueue(), slacks: map[paddock.Inode]slack{},
 		rolling: make(chan struct{}, 1), judging: make(chan struct{}, 1), comparing: make(chan struct{}, comparisonsAtOnce),
 		pending: k.Lookout.Follow(ctx, k.Store, p, schema.PendingUsage), carried: rand.Uint64(),
 		flights: map[paddock.Inode]*flight{}, setbacks: map[paddock.Inode]int{}, errands: map[link]*errand{}, running: map[link]bool{}, reviewed: map[paddock.Inode]review{}}
@@ -125,6 +128,7 @@ func (k *Keeper) lead(ctx context.Context, p paddock.Partition) {
 	k.terms[p].Store(t)
 	defer k.terms[p].CompareAndSwap(t, nil)
 	t.duties.Go(t.rollAlways)
+	t.duties.Go(t.surveyInTurn)
 	t.duties.Go(t.chargeOldInodes)
 	t.duties.Go(t.followStates)
 	t.duties.Go(t.judgeWhenDue)

@@ -71,6 +71,7 @@
 - [Quotas lapsed in a sound set while another was down](bug-quotas-lapsed-while-another-set-was-down.md)
 - [Thousands of quotas kept the servers busy for good](bug-thousands-of-quotas-kept-the-servers-busy.md)
 - [After an upgrade, counting stopped for good at much-linked files](bug-counting-stopped-at-much-linked-files.md)
+- [Any quota made the totals eight times dearer](bug-any-quota-made-totals-eight-times-dearer.md)
 
 ## Attempts that failed
 

@@ -6,7 +6,9 @@
 
 **Cause.** A move's subtraction and addition went up the tree apart, and a total was believed when only one had arrived.
 
-**Fix.** A move of over a 1,024th of a limit carries both halves to where they meet, in its own transaction. For smaller ones, the totals are hurried before a full quota is taken to have room, as they already were before one was called full.
+**Fix.** A move of over a 65,536th of a limit carries both halves to where they meet, in its own transaction. For smaller ones, the totals are hurried before a full quota is taken to have room, as they already were before one was called full.
+
+The first threshold was a 1,024th. By arithmetic, the 600 such moves that one node can have under way would then be over half of the limit.
 
 Three other designs were weighed, and not built:
 
@@ -16,7 +18,7 @@ Three other designs were weighed, and not built:
 | Count nothing that lies beneath an absent partition | With a set down, that is nearly all of a real tree. |
 | Carry every move at once | Each frame that is renamed out of a staging directory would need its parent's partition too. |
 
-**What is left.** Small moves whose old path has an absent partition are counted twice until it returns. A steady stream of them keeps a total off by those of the last moments.
+**What is left.** Small moves whose old path has an absent partition are counted twice until it returns, which `small-moves-beside-an-outage-fill-no-quota` shows in a quota that is 99% full. To end that, the counters would have to say which amounts come of moves, or every move would have to wait for the outage. A steady stream of them keeps a total off by those of the last moments.
 
 **Test.** `TestALargeMoveNeverShowsInTheTotalOfItsQuota`, `TestSmallMovesWithinAFullQuotaLetNoCallIn`, `move-within-a-full-quota-lets-no-write-in` and `move-beside-an-outage-fills-no-quota`.
 
