@@ -65,6 +65,7 @@ Do not use one whose files you need.`,
 	flags.IntVar(&config.Rate, "rate", 200, "files a second for the main job that runs beside the recorded load")
 	flags.Var(&fenced, "on-fence", "whether a fenced mount rejoins at once, or waits for the torture to run \"paddock release\"")
 	flags.BoolVar(&config.Features, "features", false, "let the seed turn on some of the trash, \"paddock rm\", ACLs, quotas, snapshots and a backup, which is restored at the end")
+	flags.IntVar(&config.Backlog, "backlog", 0, "in each round, delete an archive of so many `FILES` with a trash, quotas and a snapshot, and require that work to end")
 	flags.StringSliceVar(&config.Faults, "faults", nil, "draw only from these `KINDS`: "+strings.Join(torture.Kinds(), ", "))
 	return command
 }

@@ -74,6 +74,8 @@ const (
 	Features Mix = "features"
 	// Sickness has one metadata server half work, while replicas move. That excuses no error, and little delay.
 	Sickness Mix = "sickness"
+	// Backlogs deletes an archive with a trash, quotas and a snapshot during any faults. All the work that this leaves must end.
+	Backlogs Mix = "backlogs"
 	// Margins stops whatever status calls safe to stop, for as long as there is any.
 	Margins Mix = "margins"
 )
@@ -102,7 +104,7 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 	case Margins:
 		playMargins(t, random, shape)
 		return
-	case Anything, Fences, Rollbacks, Backups:
+	case Anything, Fences, Rollbacks, Backups, Backlogs:
 	case FixedSets:
 		shape.putOnSets()
 	case Holds:
@@ -124,7 +126,14 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 		if show != nil {
 			show.open(s)
 		}
+		var backlog *archive
+		if mix == Backlogs {
+			backlog = newArchive(s)
+		}
 		record = s.underLoad(pick(random, 40_000, 40_000, 40_000, 40_000, 200_000, 1_200_000), func() {
+			if backlog != nil {
+				defer backlog.tearDown(c.fork())()
+			}
 			if show != nil {
 				defer show.run()()
 			}
@@ -139,6 +148,9 @@ func Play(t *testing.T, seed uint64, mix Mix, level slog.Level, judge func(*hist
 		c.AwaitHealth()
 		s.judgeCaches()
 		restore()
+		if backlog != nil {
+			backlog.awaitRest()
+		}
 		if show != nil {
 			show.judge(cmp.Or(s.backedUpAt, time.Now()))
 		}

@@ -44,6 +44,8 @@ type Config struct {
 	Hold bool
 	// Features has the seed turn on some of the trash, "paddock rm", ACLs, quotas, snapshots and a backup.
 	Features bool
+	// Backlog is how many files each round deletes, beside a trash, quotas and a snapshot.
+	Backlog  int
 	Progress io.Writer
 }
 
@@ -221,6 +223,7 @@ func (t *torture) round(ctx context.Context, seed uint64, length time.Duration) 
 		t.blameLoad(ctx, err)
 		return nil
 	}
+	awaitBacklog := t.buildBacklog(ctx, rand.New(rand.NewPCG(seed, 3)))
 	var bystanders sync.WaitGroup
 	bystanders.Go(func() { t.renderBeside(ctx, length) })
 	stopShots := t.keepWorkingOnShots(ctx, rand.New(rand.NewPCG(seed, 1)))
@@ -230,6 +233,7 @@ func (t *torture) round(ctx context.Context, seed uint64, length time.Duration) 
 	bystanders.Wait()
 	t.judge(ctx, load)
 	judgeSnapshots()
+	awaitBacklog()
 	t.checkStores(ctx)
 	return nil
 }
