@@ -47,8 +47,8 @@ func (c *Call) carryMove(n node, was schema.Charge) {
 	carryAlong(c.Tx, entered, amount)
 }
 
-// countReservation refuses bytes that do not fit, and otherwise has them in the quotas' totals as the call commits.
-// It compares those totals, so of two calls that would not fit together, the first spoils the other.
+// countReservation has the bytes in the quotas' totals as the call commits.
+// If room is tight it compares those totals, so of two calls that would not fit together, the first spoils the other.
 func (c *Call) countReservation(n node, bytes uint64) error {
 	if c.Headroom.CountThrough == 0 || n.unlinked() {
 		return nil
@@ -58,7 +58,7 @@ func (c *Call) countReservation(n node, bytes uint64) error {
 		return nil
 	}
 	amount := schema.Usage{Bytes: int64(bytes)}
-	if slices.ContainsFunc(path, func(dir node) bool {
+	if c.Headroom.IsTight && slices.ContainsFunc(path, func(dir node) bool {
 		return dir.Quota != nil && dir.Quota.Bytes > 0 && amount.Bytes > int64(dir.Quota.Bytes)-max(schema.TotalKey(dir.Charged.Dir, dir.id).Get(c.Tx).Bytes, 0)
 	}) {
 		return syscall.EDQUOT

@@ -331,3 +331,52 @@ func TestALargeMoveDoesNotWaitForTheDirectoryAboveBothItsEnds(t *testing.T) {
 		c.CheckTotals(".")
 	})
 }
+
+func TestAReservationFindsTheRoomOfOneThatWasJustDeleted(t *testing.T) {
+	shape := Usual()
+	shape.Latency = 3 * time.Millisecond
+	Run(t, shape, func(c *Cluster) {
+		m, dir := c.Mounts[0], "."
+		for range 12 {
+			dir = path.Join(dir, "d")
+			c.mkdirs(dir)
+		}
+		c.Must(m.setQuota("d", schema.Quota{Bytes: 100_000}))
+		c.settledUsage("d")
+		for range 10 {
+			c.Must(c.tryAllocate(m, dir+"/cache", 0, 0, 60_000))
+			c.Must(m.Unlink(dir + "/cache"))
+		}
+	})
+}
+
+func TestSmallReservationsTakeNoTurns(t *testing.T) {
+	Run(t, Usual(), func(c *Cluster) {
+		const tasks, size = 16, 1000
+		c.mkdirs("show")
+		for i := range tasks {
+			c.mkdirs(fmt.Sprint("show/", i))
+		}
+		reserve := func(room uint64, name string) time.Duration {
+			c.Must(c.Mounts[0].setQuota("show", schema.Quota{Bytes: room * size}))
+			began := time.Now()
+			var working sync.WaitGroup
+			for i := range tasks {
+				working.Go(func() {
+					for n := range 8 {
+						if err := c.tryAllocate(c.Mounts[i%2], fmt.Sprint("show/", i, "/", name, n), 0, 0, size); err != nil {
+							c.Error(err)
+						}
+					}
+				})
+			}
+			working.Wait()
+			return time.Since(began)
+		}
+		reserve(1<<30, "first")
+		if vast, small := reserve(1<<30, "vast"), reserve(10_000, "small"); small > 2*vast {
+			c.Errorf("the tasks took %v in a vast quota, and %v in one with room for 10,000 of their files", vast, small)
+		}
+		c.CheckTotals(".")
+	})
+}

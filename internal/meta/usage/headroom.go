@@ -25,9 +25,11 @@ const (
 	hurryPause     = 10 * time.Millisecond
 
 	// A move is large from this share of a limit, and a reservation from this share of what is left. Smaller ones are counted as writes are.
-	// It takes 16,384 of those within the second or two that the totals trail by to use up what is left.
+	// It takes 4,096 such reservations within the second or two that the totals trail by to use up what is left.
 	largeMoveShare        = 1 << 16
-	largeReservationShare = 1 << 14
+	largeReservationShare = 1 << 12
+	// Large reservations take turns only from this share, so no more than so many do before the quota is full.
+	tightReservationShare = 1 << 10
 )
 
 // In each of these methods, home is the partition whose leader has the call.
@@ -116,8 +118,15 @@ func (k *Keeper) weighFor(ctx context.Context, home paddock.Partition, n need) [
 	} else if !slices.ContainsFunc(quotas, func(at level) bool { return t.told.of(at.id)&n.refusedBy != 0 }) {
 		return quotas
 	}
-	k.hurryTogether(ctx, n.patience)
-	if quotas = read(); slices.ContainsFunc(quotas, n.isRefusedBy) {
+	isRefused := true
+	for left := n.patience; left > 0 && isRefused; left -= changePatience {
+		hasEnded := k.hurryTogether(ctx, changePatience)
+		quotas = read()
+		if isRefused = slices.ContainsFunc(quotas, n.isRefusedBy); hasEnded {
+			break
+		}
+	}
+	if isRefused {
 		k.secondLooks.Allow()
 	}
 	return quotas
@@ -185,12 +194,14 @@ func (k *Keeper) ForReservation(ctx context.Context, file paddock.Inode, wanted 
 	if k.statesAbove(ctx, file.Partition(), file, schema.HasQuota) == 0 {
 		return namespace.Headroom{}
 	}
-	quotas := k.weighFor(ctx, file.Partition(), need{in: file, refusedBy: schema.BytesFull, bytes: wanted, patience: changePatience})
+	// An earlier reservation was counted at once, and its delete has yet to climb. That is worth being sent again as late.
+	quotas := k.weighFor(ctx, file.Partition(), need{in: file, refusedBy: schema.BytesFull, bytes: wanted, patience: writePatience})
 	least := tightest(quotas).Bytes
 	headroom := namespace.Headroom{IsLimited: least.Max > 0, Left: least.Left()}
 	for _, at := range quotas {
 		if limit := at.limits().Bytes; limit.Max > 0 && wanted > limit.Left()/largeReservationShare {
 			headroom.CountThrough = at.id
+			headroom.IsTight = headroom.IsTight || wanted > limit.Left()/tightReservationShare
 		}
 	}
 	return headroom

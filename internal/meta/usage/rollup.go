@@ -342,9 +342,9 @@ func (k *Keeper) hurry(ctx context.Context, patience time.Duration) Progress {
 	return progress
 }
 
-// hurryTogether is hurry for calls, of which there may be thousands at once.
-func (k *Keeper) hurryTogether(ctx context.Context, patience time.Duration) {
+// hurryTogether is hurry for calls, of which there may be thousands at once. It reports false if the time ran out.
+func (k *Keeper) hurryTogether(ctx context.Context, patience time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_ = k.hurries.Join(ctx, struct{}{}) // its only error is that the time is up
+	return k.hurries.Join(ctx, struct{}{}) == nil
 }
