@@ -8,6 +8,13 @@
 
 **Fix.** Copies are compared in bulk, with one scan for each pair of partitions, and only those that differ are written. A quota whose total has moved is judged apart from those that are only reviewed. A partition's news and a quota's gauges are changed in place, where each change had cost as much as all the quotas.
 
+These are single runs of the script, with 64 partitions, round trips of 2 ms and three shared cores. It looks 30 s after the restarted servers are well.
+
+| Quotas | Reads a second | Cores | A full quota took files for |
+|---|---|---|---|
+| 1,000 | 0 | 0.1 | 1.0 s |
+| 10,000 | 0 | 0.1 | 0.9 s |
+
 **Test.** `TestThousandsOfQuotasComeToRestAfterARestartAndDelayNoneThatFills`, and `many-quotas-let-servers-come-to-rest`.
 
 **Siblings.** `quota list` climbed from every quota in turn. It now reads 128 at once, and each ancestor once.
