@@ -24,6 +24,14 @@ After the speed work the other loads were timed in turn in the same way, for 5 s
 
 The ranges overlap in every row. **Small trees may have lost,** and that is not traced: with 6 and with 16 mounts, five runs of `44d7000d` and of `a560467b` did not differ.
 
+After the fixes of backlogs, healing, quotas and the mount's memory, the main job was timed in turn again. The speed work had left it at 1.17 times `b081fdbd`, so no cost shows.
+
+| | `b081fdbd` | `0cc35adc` | Ratio of medians |
+|---|---|---|---|
+| Main job, files/s | 1,932, 2,089, 2,190 | 2,437, 2,538, 2,459 | 1.18 |
+| Its slowest 1%, ms | 105, 97, 94 | 80, 77, 80 | |
+| Stolen processor time, s | 1, 5, 1 | 1, 4, 1 | |
+
 | Fix | Cost |
 |---|---|
 | [Listing after the fence](decisions/listing-after-the-fence.md) | A fence whose mount was writing takes one more transaction in partition 0, and a read in each partition. The rename of a directory above its files waits for the listing, which took 1.2 s after 80 deaths with 200 outputs each. |
@@ -47,6 +55,25 @@ The ranges overlap in every row. **Small trees may have lost,** and that is not 
 | The speed work | A leader's listed directories take up to a sixteenth of `--memory`, and its table of recent writes 3.6%. Each partition that it leads takes up to 384 KiB of filters, and a scan of four small tables as the term begins. A busy server runs two more threads than it has cores, which was not tried under a CPU quota. A mount keeps two buffers of 1 MiB. |
 | [Exact copies](bugs/blocks/bug-an-exact-copy-on-a-bare-mount-point-was-trusted.md) | Data that was copied on purpose to the directory beneath its mount point stands in until it is moved. |
 | [The off-site copy](bugs/backup/bug-the-off-site-copy-succeeded-with-files-missing.md) | The target syncs each file. |
+| [Long reads](bugs/reads/bug-a-long-read-beside-a-truncation-was-short.md) | Each byte after the first megabyte is copied twice more: one call of 64 MiB took 85 ms against 70. Each direct read of over 256 KiB looks at its call in `/proc`. |
+| [A stranger's message into a map](bugs/maps/bug-a-message-into-a-map-was-lost.md) | Every recall of a map reclaims its pages. `locked-mapping-loses-no-update` took 68 and 86 s on a busy machine, and now passes its limit of 100 s there. |
+| The mount's memory | A read or write beyond the mount's share waits for those ahead of it, and its patience begins with its turn. A part of a call is a page shorter. |
+| Writes through io_uring | While a ring writes a file, each request of that mount takes two or three more system calls. That was not timed. |
+| An open across a fence | An open for writing waits while the mount's lease has run out by its own clock. |
+| Renames beside a closed file | A rename or link no longer carries the end of other files' writing, which takes a commit of its own if no other change comes within 10 ms. |
+| [Dead owners of a mutex](bugs/maps/bug-waiters-for-a-dead-nodes-mutex-slept-for-ever.md) | A wait of over 2 s has every node with the file open read its processes' maps, at pauses that double up to 30 s. |
+| Virus scanners | On a node with a shared map, each open reads its caller's system call. That was not timed. |
+| Lending a changed directory | Only a mount that had held its times for a second has it lent again at once. Others pay two requests a step for a few seconds. |
+| [Warming](bugs/reads/bug-a-warm-evicted-what-it-named.md) | The cache on disk keeps a 64th of its room free, and 8 more bytes of memory for each chunk. |
+| [Views](bugs/store/bug-readers-that-compared-nothing-held-up-writers.md) | A view of a partition is a prefix of its log with all earlier commits, and no longer one moment across partitions. |
+| Background jobs | An item that keeps failing is tried again after as long as it has been failing: up to 10 s after an outage, and 75 s after an error of its own. |
+| Expiry and pruning | Trash entries expire up to 20 ms later for each partition. On a nearly full disk a server prunes one partition at a time. |
+| Quotas | A large move or `fallocate` spans the partitions of the directories up to its quota, and waits for them in an outage. While any quota exists, a rename between directories looks up its destination's ancestors. |
+| Healing | During a long drain or refill, the leader of partition 0 plans again every 5 s, for a tenth of the time at most. |
+| Reservations | While any exists, a raw device keeps a 32nd of itself as slack, up to 1 GiB, and `scrub --repack` leaves well-packed pieces alone on nearly full servers. |
+| Exact copies of all block disks | Writes stop until the operator accepts one. |
+| Room for replicas | A drain or rebuild that would just have fitted is refused, or waits. |
+| A server's memory | It collects garbage more often near twice `--memory`, and grants less once a quarter is used. Neither was timed. |
 
 # What the fixes since `0d7faa3` cost
 

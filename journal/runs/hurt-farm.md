@@ -55,7 +55,7 @@ Threads then collect in that directory, its files are deleted late, and its list
 None of these is mended.
 
 1. **With a trash, background jobs starve at the farm's limit.** From 51 s on, `status` named the trash's expiry, with up to 3,700 items stuck for two minutes, then the totals, and then the schedule of snapshots. Each had run out of time, and no partition was down. Expiry caught up within 50 s of the load's end. Totals went on being late by 30 to 43 s under the next load, which had no trash of its own.
-   A file also made 9.0 calls for attributes and 4.7 look-ups, against 0.9 and 0.8 without those settings, and 0.43 prepares against 0.10. **We guess** that expiry writes the records of directories that hundreds of mounts have cached, and so recalls them again and again. The trash kept its entries for only 5 s, so it expired as many as were deleted, as a studio's would.
+   A file also made 9.0 calls for attributes and 4.7 look-ups, against 0.9 and 0.8 without those settings, and 0.43 prepares against 0.10. **By reading, the short policy caused much of this.** Expiry rewrites a directory's record sixteen times in each period of its policy (`noteThinning`), and that recalls it from every mount. Our trash kept entries for 5 s, since the disks were small, so that was every 0.3 s. A policy of a day does it every 90 minutes. No run has checked that.
 2. **Sweeps wait for minutes after an election.** On one leader 32 calls of `ListUsed` took 574 s, and it was hashing its replica, which a sweep awaits before it frees anything. That is safe, but `status` blames a partition that "does not answer". It was so before any fault, too.
 3. **`status` said that a block server was down** for as long as one arena's healing waited, though that server was up and catching up.
 4. **The last arena** was not healed 3.5 minutes after the servers' return. All the others were, where before it held up 373.
