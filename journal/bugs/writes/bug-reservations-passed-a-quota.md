@@ -13,6 +13,8 @@ A tester found two faults in the first version. Every such call compared the tot
 
 **What is left.** Over 1,024 calls that are under way at one instant can still share the same room, and so can over 4,096 smaller ones within a second or two.
 
+**Thousands of tasks may get `EIO`.** With the first version, 2,048 tasks that each reserved 1 MiB in a quota of 10 GB got it after two minutes. With the present thresholds, on three cores, that run had not ended when it was stopped after 200 s. In a quota of 10 TB the same tasks made 39 files a second, and waited up to 31 s. The cause was not traced. Calls that wait for their turn are probably refused as late, and begin again.
+
 **Test.** `TestAReservationFindsTheRoomOfOneThatWasJustDeleted`, `TestSmallReservationsTakeNoTurns`, `freed-reservation-makes-room`, `TestReservationsThatComeTogetherShareWhatAQuotaHasLeft`, and `preallocating-job-meets-its-quota`.
 
 **Siblings.** A delete still trails, so a task that reserves and deletes in turn needs the totals hurried each time. The ration of those second looks is now spent only by one that ends in a refusal.
