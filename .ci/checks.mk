@@ -82,8 +82,6 @@ SCHEDULES ?= 1000
 SIM_FLAGS = -sim.mix $* -sim.count 250
 sim/compaction: SIM_FLAGS = -sim.mix compaction -sim.seed 1 -sim.count 60
 sim/margins: SIM_FLAGS = -sim.mix margins -sim.seed 1 -sim.count 60
-# These seeds draw no lossy link, beside which a save now and then takes too long.
-sim/sickness: SIM_FLAGS = -sim.mix sickness -sim.seed 1 -sim.count 9
 sim/sets: SIM_FLAGS = -sim.mix sets -sim.seed 1 -sim.count 60
 # In this seed three crossing moves miss their deadlines, in about one run of four.
 sim/crossing: SIM_FLAGS = -sim.seed 517647331289716 -sim.count 1 -sim.repeat 20
