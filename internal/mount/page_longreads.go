@@ -61,10 +61,12 @@ func (fs *filesystem) readInOneState(r *request, f *openFile, into []byte, offse
 		return 0, errSourceChanged
 	}
 	if follows && last.stored != nil {
-		if call, err := fs.callIn(r); err != nil || call == last.stored.call { // or else its thread has died, and left the number to another
-			return fs.answerFromStore(r, last, into)
+		call, err := fs.callIn(r)
+		if follows = err != nil || call == last.stored.call; follows { // or else its thread has died, and left the number to another
+			if n, isServed, err := fs.answerFromStore(r, last, into); isServed {
+				return n, err
+			}
 		}
-		follows = false
 	}
 	for overtaken := true; overtaken; { // by a truncation, which leaves no extents from which to finish the call
 		n, err = fs.readDirect(r, f, into, offset)

@@ -29,7 +29,7 @@ func (fs *filesystem) storeRest(r *request, first readPart, into []byte, offset 
 		return len(into), nil, nil
 	}
 	read, seen := r.thread().ReadOf(call, uint64(r.inode), offset)
-	if !seen || read.Start != offset || read.Length() <= uint64(len(into)) {
+	if !seen || read.Start != offset || read.Length() <= uint64(len(into)) || read.Overlaps() {
 		return len(into), nil, nil
 	}
 	buffer := partBuffers.Get().(*[maxPartBytes]byte)
@@ -52,12 +52,15 @@ func (fs *filesystem) storeRest(r *request, first readPart, into []byte, offset 
 	return len(into), s, nil
 }
 
-// answerFromStore serves the part that follows the last.
-func (fs *filesystem) answerFromStore(r *request, last readPart, into []byte) (int, error) {
+// answerFromStore serves the part that follows the last, unless the caller's memory cannot be read back, as when it may only be written.
+func (fs *filesystem) answerFromStore(r *request, last readPart, into []byte) (n int, isServed bool, err error) {
+	if n, err = fs.fetchStored(r, last.stored, last.end, into); err != nil {
+		return 0, false, nil
+	}
 	defer r.outsideWrites()
-	n, err := fs.fetchStored(r, last.stored, last.end, into)
 	last.end += uint64(n)
-	return fs.endStoredPart(r, last, into, n, err)
+	n, err = fs.endStoredPart(r, last, into, n, nil)
+	return n, true, err
 }
 
 // endStoredPart remembers the call for as long as the kernel will ask for more of it.

@@ -2,6 +2,7 @@ package proc
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -68,6 +69,21 @@ func (c Call) MayReadMoreThan(length int) bool {
 
 // Length returns how many bytes it has asked for.
 func (r Read) Length() uint64 { return VectoredWrite{buffers: r.buffers}.Length() }
+
+// Overlaps reports whether two of its buffers share an address, so that its memory cannot hold all of it at once.
+func (r Read) Overlaps() bool {
+	buffers, end := slices.Clone(r.buffers), uint64(0)
+	slices.SortFunc(buffers, func(a, b struct{ Address, Length uint64 }) int { return cmp.Compare(a.Address, b.Address) })
+	for _, buffer := range buffers {
+		if buffer.Length > 0 {
+			if buffer.Address < end {
+				return true
+			}
+			end = buffer.Address + buffer.Length
+		}
+	}
+	return false
+}
 
 // Targets returns where the bytes go that the file has at that offset.
 func (r Read) Targets(offset uint64, data []byte) (targets []Target) {
