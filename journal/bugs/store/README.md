@@ -1,5 +1,6 @@
 # Bugs: store
 
+- [A rebuild that just fitted filled the disks](bug-a-rebuild-that-just-fitted-filled-the-disks.md)
 - [Readers that compared nothing held up writers](bug-readers-that-compared-nothing-held-up-writers.md)
 - [A transaction's cost was quadratic, and a prepared part had no bound](bug-a-transactions-cost-was-quadratic.md)
 - [A cluster on one loopback address was never called well](bug-a-cluster-on-one-machine-was-never-well.md)

@@ -87,7 +87,7 @@ func (l *load) takers(row int, servers []ServerID) []ServerID {
 	})
 }
 
-// rescuers returns the takers of a replica that must move or, if there are none, the servers on which it fits once.
+// rescuers returns the takers of a replica that must move or, if there are none, the servers on which it fits once, beside the reserve and the compaction of one replica.
 // Otherwise a server could not take back what it had just given to a new one, and no other could be replaced.
 func (l *load) rescuers(row int, servers []ServerID) []ServerID {
 	if takers := l.takers(row, servers); len(takers) > 0 {
@@ -95,7 +95,8 @@ func (l *load) rescuers(row int, servers []ServerID) []ServerID {
 	}
 	return slices.DeleteFunc(without(servers, l.roster.Placement[row]), func(id ServerID) bool {
 		name := l.roster.NameOf(id)
-		return (l.owed[id]+l.cost(row, id))/2-l.room.Slack[name] > l.room.Spare[name]
+		reserve, arriving := l.room.Slack[name], (l.owed[id]+l.cost(row, id))/2
+		return arriving+max(reserve, slices.Max(l.room.Sizes))-2*reserve > l.room.Spare[name]
 	})
 }
 
