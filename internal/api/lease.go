@@ -112,8 +112,6 @@ type RenewRequest struct {
 	Held bool
 	// RoundTrip is how long the holder's calls take, or zero if it has not said. See FenceReply.
 	RoundTrip time.Duration
-	// Owners answers the last reply's. If level 1 drops them, FindOwner finds nobody gone.
-	Owners []OwnerAnswer
 }
 
 // A RenewForRequest has the name in the credential that Request came with.
@@ -136,8 +134,6 @@ type RenewReply struct {
 	Cramped []paddock.Partition // as in JoinReply
 	// OwnerRoll is the last roll that this leader raised for a new owner of the root, or zero.
 	OwnerRoll uint64
-	// Owners asks for the owners of mutexes. Level 1 ignores it, as in RenewRequest.
-	Owners []OwnerQuestion
 }
 
 // A HailRequest repeats the last reply's roll.

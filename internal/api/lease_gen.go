@@ -1515,8 +1515,8 @@ func (z *RenewForRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *RenewReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Roll)
 	o = msgp.AppendInt64(o, z.Time)
 	o, err = z.SealThrough.MarshalMsg(o)
@@ -1536,14 +1536,6 @@ func (z *RenewReply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.OwnerRoll)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Owners)))
-	for za0002 := range z.Owners {
-		o, err = z.Owners[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Owners", za0002)
-			return
-		}
-	}
 	return
 }
 
@@ -1641,31 +1633,6 @@ func (z *RenewReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Owners")
-			return
-		}
-		if zb0004 > z972bd7eflimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Owners) >= int(zb0004) {
-			z.Owners = (z.Owners)[:zb0004]
-		} else {
-			z.Owners = make([]OwnerQuestion, zb0004)
-		}
-		for za0002 := range z.Owners {
-			bts, err = z.Owners[za0002].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Owners", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1684,18 +1651,15 @@ func (z *RenewReply) Msgsize() (s int) {
 	for za0001 := range z.Cramped {
 		s += z.Cramped[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0002 := range z.Owners {
-		s += z.Owners[za0002].Msgsize()
-	}
+	s += msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *RenewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
@@ -1724,14 +1688,6 @@ func (z *RenewRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Relay)
 	o = msgp.AppendBool(o, z.Held)
 	o = msgp.AppendDuration(o, z.RoundTrip)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Owners)))
-	for za0003 := range z.Owners {
-		o, err = z.Owners[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Owners", za0003)
-			return
-		}
-	}
 	return
 }
 
@@ -1858,31 +1814,6 @@ func (z *RenewRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Owners")
-			return
-		}
-		if zb0004 > z972bd7eflimitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Owners) >= int(zb0004) {
-			z.Owners = (z.Owners)[:zb0004]
-		} else {
-			z.Owners = make([]OwnerAnswer, zb0004)
-		}
-		for za0003 := range z.Owners {
-			bts, err = z.Owners[za0003].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Owners", za0003)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1905,10 +1836,7 @@ func (z *RenewRequest) Msgsize() (s int) {
 	for za0002 := range z.Unsure {
 		s += z.Unsure[za0002].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize + msgp.ArrayHeaderSize
-	for za0003 := range z.Owners {
-		s += z.Owners[za0003].Msgsize()
-	}
+	s += msgp.DurationSize + msgp.BoolSize + msgp.BoolSize + msgp.DurationSize
 	return
 }
 

@@ -77,7 +77,6 @@ func (c *Client) join(ctx context.Context, request lease.Request) (*life, error)
 	holders := new(atomic.Int64)
 	request.Name, request.Purpose, request.Log = c.config.Name, schema.ForMount, c.config.Log
 	request.Open, request.Unsure, request.Vouch, request.LearnOwner = c.reportOpen, c.unsure, c.vouch, c.learnOwner
-	request.MayHaveOwner = c.mayHaveOwner
 	request.HoldsLocks = func() bool { return holders.Load() > 0 }
 	l, err := lease.Take(ctx, c.router, request)
 	if err != nil {

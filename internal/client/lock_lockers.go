@@ -268,8 +268,6 @@ type lockers struct {
 	byInode map[paddock.Inode][]*locker
 	// fenced are those whose epoch has ended. Every change looks at it, so it takes no lock.
 	fenced atomic.Pointer[[]*locker]
-	// mayHaveOwner is what OnOwnerSearch was given.
-	mayHaveOwner atomic.Pointer[func(api.MutexOwner) bool]
 }
 
 // enrol returns the locker for the lock's owner, which is new unless one is still in use.

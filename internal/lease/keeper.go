@@ -78,7 +78,6 @@ func NewKeeper(cfg Config) *Keeper {
 	handle(k, api.Fence, (*term).fenceOnRequest)
 	handle(k, api.Epochs, (*term).list)
 	handle(k, api.Census, (*term).census)
-	handle(k, api.FindOwner, (*term).findOwner)
 	handle(k, api.Hail, (*term).holdForHail)
 	handle(k, api.Held, (*term).noteHeld)
 	handle(k, api.Release, (*term).release)

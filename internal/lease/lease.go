@@ -55,8 +55,6 @@ type Request struct {
 	Vouch func(ctx context.Context) bool
 	// LearnOwner, if not nil, is called when the root has a new owner. The chown waits for it.
 	LearnOwner func()
-	// MayHaveOwner answers api.FindOwner, and may take its time. It is nil if the holder maps no files.
-	MayHaveOwner func(api.MutexOwner) bool
 	// HoldsLocks, if not nil, reports whether others may be waiting for the holder's unlock.
 	HoldsLocks func() bool
 	Log        *slog.Logger
@@ -294,7 +292,6 @@ func (l *Lease) keepAlive() {
 	var rolledAt time.Time
 	var soon <-chan time.Time
 	var owner ownerNews
-	looks := ownerLooks{}
 	for {
 		regular := false
 		select {
@@ -306,7 +303,6 @@ func (l *Lease) keepAlive() {
 			return
 		}
 		l.report(request, roll, rolledAt)
-		request.Owners = looks.answers()
 		reply, err := l.renewAndTell(*request)
 		if err != nil {
 			continue
@@ -320,7 +316,6 @@ func (l *Lease) keepAlive() {
 		if reply.SealThrough != 0 && len(l.seals) == 0 {
 			l.seals <- reply.SealThrough
 		}
-		looks.hear(reply.Owners, l.request.MayHaveOwner)
 		if !owner.isLearnt(l, reply.OwnerRoll) {
 			continue
 		}

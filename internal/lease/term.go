@@ -49,7 +49,6 @@ type term struct {
 	fences   sync.WaitGroup
 
 	ownerRoll uint64 // as in api.RenewReply
-	searches  map[api.MutexOwner]*ownerSearch
 }
 
 // A tenant is an epoch whose fence is not yet recorded.
@@ -74,8 +73,7 @@ type tenant struct {
 
 func newTerm(ctx context.Context, cfg Config) *term {
 	return &term{Config: cfg, ctx: ctx, began: time.Now(), joining: make(chan struct{}, 1), fencedAt: map[fenceTarget]time.Time{},
-		tenants: map[paddock.Epoch]*tenant{}, listings: map[paddock.Epoch]*listing{}, held: map[heldKey]*heldMount{}, ticked: make(chan struct{}),
-		searches: map[api.MutexOwner]*ownerSearch{}}
+		tenants: map[paddock.Epoch]*tenant{}, listings: map[paddock.Epoch]*listing{}, held: map[heldKey]*heldMount{}, ticked: make(chan struct{})}
 }
 
 // open takes a range of roll and fence numbers above any earlier leader's, and resumes unfinished fences and listings.
@@ -185,7 +183,6 @@ func (t *term) tick() {
 		}
 	}
 	t.forgetSilentHeld()
-	t.tickSearches()
 	close(t.ticked)
 	t.ticked = make(chan struct{})
 }
@@ -248,7 +245,7 @@ func (t *term) renew(ctx context.Context, renewal *api.RenewForRequest) (*api.Re
 		tenant.partial = partialReport{request.PartRoll, request.Open, request.Unsure}
 	}
 	reply := &api.RenewReply{Roll: t.roll, OwnerRoll: t.ownerRoll, Time: time.Now().UnixNano(), SealThrough: tenant.sealThrough, Ending: tenant.ending, Lease: t.Length, Room: room, Cramped: cramped}
-	tenant.sealThrough, reply.Owners = 0, t.exchangeOwners(request.Epoch, request.Owners)
+	tenant.sealThrough = 0
 	return reply, nil
 }
 

@@ -70,7 +70,6 @@
 //	routes.go           how they get to it without a lock that a program may hold
 //	attempts.go         how such a thread is given up on, if it needs a lock that the request's caller holds
 //	page_futexes.go     waking those who wait in a shared map
-//	page_mutexes.go     freeing a robust mutex there whose owner's node has died
 //	page_longreads.go   one state for a read of many requests
 //	page_storedreads.go its caller's memory has all of it before any is answered
 //	page_ringreads.go   the same for one whose call cannot be seen, which ends early if its bytes are overwritten

@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/paddockfs/paddock"
@@ -59,38 +58,28 @@ func (fs *filesystem) noteSharers() {
 // watchFutexes runs until ctx ends.
 func (fs *filesystem) watchFutexes(ctx context.Context) {
 	var woken map[proc.Futex]uint64 // with the version that the file had before
-	waits := mutexWaits{}
-	fs.client.OnOwnerSearch(fs.mayHaveOwner)
 	for wait.Tick(ctx, futexPause) {
 		fs.noteOpeners()
 		fs.noteSharers()
-		before, sleepers := woken, fs.sleepers()
+		before := woken
 		woken = map[proc.Futex]uint64{}
-		fs.seekOwners(ctx, waits, sleepers)
-		for _, s := range sleepers {
-			if _, done := woken[s.Futex]; !done {
-				woken[s.Futex] = fs.wakeIfChanged(ctx, s, before[s.Futex])
+		for process := range fs.mappers.Range {
+			futexes, lives := proc.Futexes(process.(proc.Thread))
+			if !lives {
+				fs.mappers.Delete(process)
+			}
+			for _, futex := range futexes {
+				if _, done := woken[futex]; !done && futex.Device == fs.number {
+					woken[futex] = fs.wakeIfChanged(ctx, futex, before[futex])
+				}
 			}
 		}
 	}
 }
 
-// sleepers also forgets the mappers that have ended.
-func (fs *filesystem) sleepers() (all []proc.Sleeper) {
-	for process := range fs.mappers.Range {
-		its, lives := proc.Sleepers(process.(proc.Thread))
-		if all = append(all, its...); !lives {
-			fs.mappers.Delete(process)
-		}
-	}
-	return slices.DeleteFunc(all, func(s proc.Sleeper) bool { return s.Device != fs.number })
-}
-
 // wakeIfChanged returns a version of the file that the sleepers have seen.
-//
-// To wake them takes the word's page. If that is refused since stores were lost, the sleeper hears of it as the map's other users do.
-func (fs *filesystem) wakeIfChanged(ctx context.Context, s proc.Sleeper, seen uint64) uint64 {
-	file := fs.inodes.Use(paddock.Inode(s.Inode))
+func (fs *filesystem) wakeIfChanged(ctx context.Context, futex proc.Futex, seen uint64) uint64 {
+	file := fs.inodes.Use(paddock.Inode(futex.Inode))
 	defer file.Done()
 	attr, _ := fs.client.OpenAttr(file.Inode())
 	if attr.Version == seen && !file.MayLag() {
@@ -98,10 +87,7 @@ func (fs *filesystem) wakeIfChanged(ctx context.Context, s proc.Sleeper, seen ui
 	}
 	ctx, cancel := context.WithTimeout(ctx, wakePatience)
 	defer cancel()
-	if err := s.Wake(ctx); err != nil {
-		if fs.client.RefusesPages(ctx, file.Inode()) {
-			s.Fault()
-		}
+	if err := futex.Wake(ctx); err != nil {
 		fs.log.Debug("a thread that sleeps on a shared map could not be woken", "inode", file.Inode(), "error", err)
 		return seen
 	}

@@ -16,7 +16,7 @@ import (
 // forMounts is all that a mount's credential may call. Think of docs/security.md before adding to it.
 var forMounts = strings.Fields(`
 	route.GetMap route.AwaitMap store.GetStatus witness.Confront
-	Join Renew Hail Leave Held FindOwner TakeArena Seal Locate Space ReportDamage
+	Join Renew Hail Leave Held TakeArena Seal Locate Space ReportDamage
 	Lookup GetAttr Open Extents List Beneath Make Link Remove Rename SetAttr Publish Allocate Reserved HasRoom SetIntent SetRunning
 	GetXattr ListXattrs SetXattr SetLock TestLock Clock Delegate Claim Recalls SetTrash ListTrash Restore Purge
 	Usage SetQuota ListQuotas AdmitWrite Limits

@@ -49,14 +49,12 @@ threading.Thread(target=libc.sem_wait, args=(semaphore,)).start()
 print(flush=True)
 libc.pthread_exit(None)`, path)
 	await(t, "its first thread has ended", process.HasEnded)
-	var futexes []Sleeper
-	await(t, "its futex is found", func() bool { futexes, _ = Sleepers(process); return len(futexes) == 1 })
+	var futexes []Futex
+	await(t, "its futex is found", func() bool { futexes, _ = Futexes(process); return len(futexes) == 1 })
 	p, mappedFile := Find(uint32(process)), futexes[0].File // on an overlay, a map may show another device
 	maps, mapped := MapsOf(process, mappedFile)
 	for what, holds := range map[string]bool{
 		"it lives":                  p.Alive() && process.Leader() == process,
-		"its sleeper is a mapper's": MapperHasThread(mappedFile, uint32(futexes[0].thread)) == Yes && MapperHasThread(mappedFile, uint32(os.Getpid())) == No,
-		"its semaphore is no mutex": !futexes[0].AwaitsRobustMutex(),
 		"it has the file open":      p.HasOpen(file) == Yes,
 		"it has no other file open": p.HasOpen(File{file.Device, 1 << 60}) == No,
 		"its descriptor is open":    slices.ContainsFunc(p.Descriptors(file), func(d Descriptor) bool { return !d.IsClosed() && d.DropsLocks() }),
@@ -96,7 +94,7 @@ func TestAZombieHasEnded(t *testing.T) {
 	await(t, "it is in no call", func() bool { // it needs its processor for a moment more
 		return process.IsOutsideLookUp() && process.IsOutsideFUSE() && process.HasLeftPages() && process.HasLeftChange() && process.dozes()
 	})
-	if _, lives := Sleepers(process); lives || p.Alive() || process.Leader() != 0 {
+	if _, lives := Futexes(process); lives || p.Alive() || process.Leader() != 0 {
 		t.Error("it is said to live")
 	}
 	if p.HasOpen(file) != No || p.HasMapped(file) != No {

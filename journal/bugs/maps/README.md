@@ -78,7 +78,6 @@
 - [Write-backs that waited for room kept old pages](bug-write-backs-that-waited-for-room-kept-old-pages.md)
 - [Idle threads slowed a map's write-back](bug-idle-threads-slowed-a-write-back.md)
 - [A load that had been answered hid its pages from the guard](bug-an-answered-load-hid-pages-from-the-guard.md)
-- [Waiters for a dead node's mutex slept for ever](bug-waiters-for-a-dead-nodes-mutex-slept-for-ever.md)
 - [An on-access scanner stalled recalls](bug-a-virus-scanner-stalled-recalls.md)
 
 ## Attempts that failed
@@ -88,3 +87,4 @@
 - [A killed mapper makes no close](open-a-killed-mapper-makes-no-close.md)
 - [Open: without a loop device, syncfs passes over stores to a map](open-syncfs-without-a-loop-device.md)
 - [Open: a read into a map is lost if its caller is not seen](open-reads-into-maps-by-unseen-callers.md)
+- [Waiters for a dead node's mutex sleep for ever](open-waiters-for-a-dead-nodes-mutex-sleep-for-ever.md)

@@ -1,4 +1,7 @@
-# Waiters for a dead node's mutex slept for ever
+# Open: waiters for a dead node's mutex sleep for ever
+
+**The fix below, `89bb9021`, was taken out again,** since a tester lost an update with it, in 3 runs of 3. The owner had the mutex and no lock of the file, and its node was paused past its lease and then rejoined. A waiter had meanwhile been given the mutex, and the owner went on to write another file.
+The fix asked for a lock on the waiter's node, but only the owner's lock bars the owner. LMDB itself always has one. To put it back, first have a fenced node bar each process whose robust list has a mutex in a map of the old epoch. `fenced-mutex-owner-is-alone` shows the loss.
 
 **Found by** a tester, with LMDB on two nodes.
 
