@@ -67,7 +67,8 @@ After the fixes of backlogs, healing, quotas and the mount's memory, the main jo
 | [Views](bugs/store/bug-readers-that-compared-nothing-held-up-writers.md) | A view of a partition is a prefix of its log with all earlier commits, and no longer one moment across partitions. |
 | Background jobs | An item that keeps failing is tried again after as long as it has been failing: up to 10 s after an outage, and 75 s after an error of its own. |
 | Expiry and pruning | Trash entries expire up to 20 ms later for each partition. On a nearly full disk a server prunes one partition at a time. |
-| Quotas | A large move or `fallocate` spans the partitions of the directories up to its quota, and waits for them in an outage. While any quota exists, a rename between directories looks up its destination's ancestors. |
+| Quotas | A large move or `fallocate` spans the partitions of the directories up to its quota, and waits for them in an outage. Reservations of over 1/1,024 of what is left take turns, at about 15 a second where there were 200. While any quota exists, a rename between directories looks up its destination's ancestors. |
+| Restores of the trash | A tree in which a directory was ever renamed takes one more walk, and up to six while that goes on. A directory's rename writes one more key. |
 | Healing | During a long drain or refill, the leader of partition 0 plans again every 5 s, for a tenth of the time at most. |
 | Reservations | While any exists, a raw device keeps a 32nd of itself as slack, up to 1 GiB, and `scrub --repack` leaves well-packed pieces alone on nearly full servers. |
 | Exact copies of all block disks | Writes stop until the operator accepts one. |

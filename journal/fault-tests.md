@@ -577,3 +577,37 @@ About 450 cases outside `cases/quick` ran on builds from `08d1b380` to `a560467b
 | `overload-holds-no-election` | It failed 2 runs of 6 on noisy machines, before [the fix of a busy leader's judgement of its disk](bugs/store/bug-a-busy-leader-blamed-its-disk.md), and held 2 of 2 after it on a quieter one. |
 | `busy-tree-changes-quickly`, `read-of-many-extents-ends`, `writes-recover-from-a-policed-link` | Each failed on starved cores, and held with more. |
 | About thirty others | They needed another kernel or program, or did too little in their time. Of five that were tried at `44d7000d` too, none differed. |
+
+## Tests that changed with the fixes of backlogs, healing and promises
+
+The checks failed at `9222b13d` in `TestAServerThatRanThroughARestoreIsRefilledOnceThatIsDeclared`. That was [a fault of the system](bugs/store/bug-a-late-server-made-a-majority-for-a-leader-that-went-back.md), and the test is unchanged. They passed at `0bd0160f`.
+
+No test left the checks. The second readings are by models that wrote none of the changes.
+
+| Test | Change | Second reading |
+|---|---|---|
+| `TestASnapshotHoldsUpNoChange` | It demanded that a view of a whole partition does make writers run again, as its control. It now demands that no view does. | Stricter, but nothing in it shows that the count of conflicts can move. |
+| Three tests of tickets and locks in `store`, `meta/files_test.go`, `history_test.go`, the roster's, the sabotage's and the cache's tests, `arena/farm_test.go` | They follow new signatures. | As strict. |
+| `diskcache/cache_test.go` | It follows new signatures. | None. |
+| `TestALearnerThatLeavesAndRejoinsDuringItsSnapshotCatchesUp` | Its set-up waits until the leader hears the added server. | As strict. |
+| `TestTheMarginCountsOnlyServersThatHaveCaughtUp` | It is built from servers' views, has three more rows, and a longer name. | As strict. It has only servers of level 1. |
+| `TestTheLogIsNotCutBeyondWhatTheStateHasFlushed` | It has a small disk, so that its log is still cut. | The same checks. Nobody verified that the log is cut. |
+| The simulation's metadata disks | They report themselves empty, and not half full, since a small one would otherwise be given no replica. | The same checks, in **an easier setting**. |
+| `cached-inputs-fit-the-servers-memory` | It allows twice `--memory`, and not four times. | Stricter. |
+| `many-quotas-let-servers-come-to-rest` | It takes `ROUND_TRIP`. | As strict. |
+| The tests and cases that aim at the size of a full part | That is a page less, and they follow it. | See below. |
+| `ring-writes-are-published-only-without-a-descriptor` | It also watches for parts of a batch. | See below. |
+| `TestTwoLookUpsInOneSystemCallGetNoGrant` | It was overwritten by mistake, and is back unchanged. | A tester noticed that. |
+| `older-fsck-leaves-no-trash-half-off`, a tester's | If the old `fsck` is refused, it runs the new one. | None. |
+| `TestSmallMovesWithinAFullQuotaLetNoCallIn`, which is new | Its file shrank with the threshold, so that it still counts as small. | None. |
+
+New in the checks are `sim/margins`, the cases `lost-lock-bars-writes-after-a-container-restart` and `virus-scanner-stalls-no-recall`, and two cases on Linux 6.1. These new ones are **not** in the checks:
+
+| | |
+|---|---|
+| The simulation's `sickness` | 498 of 500 schedules passed, and [a lossy leader is sometimes slow](bugs/store/open-a-lossy-leader-is-slow-to-give-way.md). It clearly noticed 5 of 10 sabotages. |
+| The simulation's `backlogs`, and the torture's `--backlog` and `sick` | The first passed 24 seeds, and the others one run each. |
+
+`dead-writer-costs-the-same-at-any-size` still fails now and then. The loader's own sweep is not the cause: with a wait for that it failed 1 run of 9.
+
+A tester read `loaded-cluster-rolls-from-level-1` as sound but not strict: it sets no limit on stalls, and does not check that level 2 is in force. It held after these fixes, at `0cc35adc` and a few commits more. That tester also rolled fixed sets with a backup before these fixes, and found the edited line of `encodings.txt` sound.

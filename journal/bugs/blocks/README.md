@@ -114,3 +114,4 @@
 ## Open
 
 - [A disk that is mounted over a server's data hides it](open-a-disk-mounted-over-the-data.md)
+- [Open: exact copies are accepted after empty disks](open-exact-copies-after-empty-disks-are-accepted.md)

@@ -20,3 +20,5 @@ On a shared machine, 64 MiB in one call took 86 and 85 ms against 72 and 67. In 
 **Test.** `read-beside-a-truncation-has-a-true-length`.
 
 **Siblings.** A read whose memory cannot be found, one through the page cache, and one of hundreds of small buffers still depend on the noted extents. A snapshot's file never changes.
+
+**A fault of this fix,** which a tester found: the caller's memory is the store, so a `readv` that named one buffer twice ended with the wrong bytes, and memory that may only be written gave a short read. A call whose buffers overlap is now not stored ahead, and one that cannot be read back goes on as if it had not been (`long-readv-fills-its-buffers-in-order`). A call with such buffers can still have the old fault beside a truncation.
