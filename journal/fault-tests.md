@@ -595,13 +595,13 @@ No test left the checks. The second readings are by models that wrote none of th
 | The simulation's metadata disks | They report themselves empty, and not half full, since a small one would otherwise be given no replica. | The same checks, in **an easier setting**. |
 | `cached-inputs-fit-the-servers-memory` | It allows twice `--memory`, and not four times. | Stricter. |
 | `many-quotas-let-servers-come-to-rest` | It takes `ROUND_TRIP`. | As strict. |
-| The tests and cases that aim at the size of a full part | That is a page less, and they follow it. | See below. |
-| `ring-writes-are-published-only-without-a-descriptor` | It also watches for parts of a batch. | See below. |
+| The tests and cases that aim at the size of a full part | That is a page less, and they follow it. | As strict. |
+| `ring-writes-are-published-only-without-a-descriptor` | It also watches for parts of a batch. | Stricter. |
 | `TestTwoLookUpsInOneSystemCallGetNoGrant` | It was overwritten by mistake, and is back unchanged. | A tester noticed that. |
 | `older-fsck-leaves-no-trash-half-off`, a tester's | If the old `fsck` is refused, it runs the new one. | None. |
 | `TestSmallMovesWithinAFullQuotaLetNoCallIn`, which is new | Its file shrank with the threshold, so that it still counts as small. | None. |
 
-New in the checks are `sim/margins`, the cases `lost-lock-bars-writes-after-a-container-restart` and `virus-scanner-stalls-no-recall`, and two cases on Linux 6.1. These new ones are **not** in the checks:
+New in the checks are `sim/margins`, seven cases in `cases/quick`, and two on Linux 6.1. These new ones are **not** in the checks:
 
 | | |
 |---|---|

@@ -88,3 +88,4 @@
 - [Open: without a loop device, syncfs passes over stores to a map](open-syncfs-without-a-loop-device.md)
 - [Open: a read into a map is lost if its caller is not seen](open-reads-into-maps-by-unseen-callers.md)
 - [Waiters for a dead node's mutex sleep for ever](open-waiters-for-a-dead-nodes-mutex-sleep-for-ever.md)
+- [A scanner with one thread, and a waker that is squashed](open-scanners-and-squashed-wakers.md)
