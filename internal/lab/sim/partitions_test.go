@@ -15,7 +15,7 @@ import (
 // partitionsLedApart returns two partitions with different leaders, once there are such.
 func (c *Cluster) partitionsLedApart() (one, other paddock.Partition) {
 	c.Await("the leaders have spread", time.Minute, func() bool {
-		one = (one + 1) % paddock.Partition(c.Shape.Partitions)
+		one = one%paddock.Partition(c.Shape.Partitions-1) + 1 // never other, whose leader may change between two looks
 		return c.Leader(one) != c.Leader(other)
 	})
 	return one, other
