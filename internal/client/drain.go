@@ -62,7 +62,11 @@ func (d *draft) drain() error {
 
 func (d *draft) publishThrough(owed uint64) error {
 	seen, since := d.partsSoFar(), time.Now()
+	var endUrge func()
 	err := d.awaitCut(owed, func(open *Call) bool {
+		if endUrge == nil && d.life.delegations.IsAwaited(d.file.inode) {
+			endUrge = d.file.client.Urge(d.file.inode)
+		}
 		if parts := d.partsSoFar(); parts != seen {
 			seen, since = parts, time.Now()
 		}
@@ -73,6 +77,9 @@ func (d *draft) publishThrough(owed uint64) error {
 		defer func() { <-d.writing }()
 		return d.cutBefore(open, false)
 	})
+	if endUrge != nil {
+		endUrge()
+	}
 	if err != nil {
 		return err
 	}

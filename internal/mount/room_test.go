@@ -9,24 +9,28 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/paddockfs/paddock/internal/lab/clustertest"
 )
+
+func pipesOf(c *clustertest.Cluster, name string) (count int) {
+	dir := fmt.Sprintf("/proc/%d/fd/", c.Node(name).Pid())
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if link, _ := os.Readlink(dir + entry.Name()); len(link) > 5 && link[:5] == "pipe:" {
+			count++
+		}
+	}
+	return count
+}
 
 // With the block server paused, the writers fill the mount's buffers and then the room of its requests.
 func TestWritesBeyondAMountsMemoryWaitInPipesAndCanBeKilled(t *testing.T) {
 	const writers, tileBytes, waiting = 256, 2<<20 + 100, 32
 	t.Parallel()
 	c := smallCluster(t)
-	pipes := func() (count int) {
-		dir := fmt.Sprintf("/proc/%d/fd/", c.Node("mount1").Pid())
-		entries, _ := os.ReadDir(dir)
-		for _, entry := range entries {
-			if link, _ := os.Readlink(dir + entry.Name()); len(link) > 5 && link[:5] == "pipe:" {
-				count++
-			}
-		}
-		return count
-	}
+	pipes := func() int { return pipesOf(c, "mount1") }
 	content, idle := randomBytes(tileBytes+writers), pipes()
 	tile := func(n int) []byte { return content[n : n+tileBytes] }
 	var files []*os.File
@@ -81,4 +85,49 @@ func TestWritesBeyondAMountsMemoryWaitInPipesAndCanBeKilled(t *testing.T) {
 	}
 	calls.Wait()
 	clustertest.Eventually(t, "only the next pipe is left", func() bool { return pipes() <= idle+2 })
+}
+
+// The first mount's room fills with writes that wait for the third's delegations. If its own recalls waited for room, two such mounts would wait for each other.
+func TestARecallWaitsForNoRoom(t *testing.T) {
+	const writers, waiting = 80, 8
+	t.Parallel()
+	c := smallCluster(t, "--mounts", "3")
+	load := func(f *os.File) error {
+		pages, err := unix.Mmap(int(f.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		if err != nil {
+			return err
+		}
+		t.Cleanup(func() { _ = unix.Munmap(pages) })
+		return unix.Madvise(pages, unix.MADV_POPULATE_READ)
+	}
+	var files []*os.File
+	for n := range writers {
+		put(t, c.Mount(1), fmt.Sprint(n), []byte("a"))
+		files = append(files, open(t, c.Mount(1), fmt.Sprint(n), os.O_RDWR))
+		must(t, load(open(t, c.Mount(3), fmt.Sprint(n), os.O_RDWR)))
+	}
+	put(t, c.Mount(1), "wanted", []byte("a"))
+	there, here := open(t, c.Mount(2), "wanted", os.O_RDWR), open(t, c.Mount(1), "wanted", os.O_RDWR)
+	must(t, load(here))
+
+	record, idle := randomBytes(1_000_000), pipesOf(c, "mount1")
+	var calls sync.WaitGroup
+	var ended atomic.Int32
+	save := func(f *os.File) {
+		if _, err := f.Write(record); err != nil {
+			t.Error(err)
+		}
+	}
+	c.Pause("mount3")
+	defer calls.Wait()
+	defer c.Resume("mount3")
+	for _, f := range files {
+		calls.Go(func() { save(f); ended.Add(1) })
+	}
+	clustertest.Eventually(t, "writes wait in pipes", func() bool { return pipesOf(c, "mount1") > idle+waiting })
+	begin(t, &calls, unix.SYS_WRITE, func() { save(here) })
+	must(t, load(there))
+	if n := ended.Load(); n > waiting {
+		t.Errorf("the recall ended only after %d writes of other files", n)
+	}
 }

@@ -73,11 +73,15 @@ func (w *signalWatch) Value(key any) any {
 
 // untilKilled is the fusedev.Patience of a request that waits for memory. Those before it have their own limits.
 func (fs *filesystem) untilKilled(interrupted <-chan struct{}, h *fuse.InHeader, writes bool) (context.Context, func()) {
-	if writes {
-		fs.client.ShedTail(fs.nodes.Inode(h.NodeId))
-	}
 	w := &signalWatch{caller: proc.Thread(h.Pid), interrupted: interrupted, began: time.Now(), savesWrites: writes}
-	return w, w.stop
+	if !writes {
+		return w, w.stop
+	}
+	inode := fs.nodes.Inode(h.NodeId)
+	fs.client.ShedTail(inode)
+	ctx, cancel := context.WithCancelCause(w)
+	stop := fs.client.WhenUrged(inode, func() { cancel(fusedev.ErrUrged) })
+	return ctx, func() { stop(); cancel(nil); w.stop() }
 }
 
 // callerKey finds the thread that made a request in its context.

@@ -194,6 +194,14 @@ func (h *Holder) IsWaiting() bool {
 	})
 }
 
+// IsAwaited reports whether another mount may be waiting for the file's delegation.
+func (h *Holder) IsAwaited(file paddock.Inode) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	r := h.find(file)
+	return r != nil && r.recalled
+}
+
 // AnyAwaited reports whether another mount may be waiting for some of this one's writes.
 func (h *Holder) AnyAwaited() bool {
 	return h.anyRecord(func(r *record) bool { return r.recalled && r.guards() })

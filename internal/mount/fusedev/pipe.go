@@ -11,8 +11,8 @@ import (
 	"github.com/paddockfs/paddock/internal/mount/guard"
 )
 
-// The kernel hands over a write only with all its bytes. But a splice from the device takes no copy of them: the pipe refers to the caller's own pages.
-// So while there is no room, each request passes through a pipe, and a write is left there until its turn.
+// The kernel hands over a write only with all its bytes. So while there is no room, each request passes through a pipe, and a write is left there until its turn.
+// The kernel copies the caller's pages into the pipe. A waiting write thus takes its length of the machine's memory, though none of this process's.
 
 // A pipe also shows how many pages a write has. The kernel cuts a direct write only where it has filled its request, so no more follows one that has fewer.
 // It has no such flags as these. A write has one of them if it was read while somebody had asked CountPages.

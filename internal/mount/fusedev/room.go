@@ -2,14 +2,16 @@ package fusedev
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
 )
 
-// Any number of threads may be in a read or a write, and each such request needs up to a megabyte. So those beyond a budget wait, and take no memory until their turn.
+// Any number of threads may be in a read or a write, and each such request needs up to a megabyte. So those beyond a budget wait, and take none of the process's memory until their turn.
 // The device is read all the while, since whatever the others wait for may be in it. Loads and write-backs never wait: the kernel bounds them, and recalls need them.
+// Nor does a write that a recall waits for, since those that have the room may be waiting for another node's recalls, and that node's for ours.
 
 const (
 	// spareBytes is for requests whose callers are being killed, and which are served only to be refused.
@@ -20,6 +22,9 @@ const (
 
 // GivenUp is the channel of interrupts of a request whose Patience has ended already.
 var GivenUp = func() chan struct{} { c := make(chan struct{}); close(c); return c }()
+
+// ErrUrged is the cause with which a Patience ends if the request is to be served at once, beyond the budget.
+var ErrUrged = errors.New("a recall waits for the request")
 
 // A Patience returns a context that ends if the request's caller is not to wait any longer, and a function to call after the wait.
 type Patience func(interrupted <-chan struct{}, h *fuse.InHeader, writes bool) (context.Context, func())
@@ -111,6 +116,9 @@ func (rs *rooms) enter(r *request, room *semaphore.Weighted, bytes int) claim {
 	ctx, done := rs.patience(r.interrupted, r.header(), room == rs.writes)
 	defer done()
 	if room.Acquire(ctx, int64(bytes)) != nil {
+		if context.Cause(ctx) == ErrUrged {
+			return claim{}
+		}
 		room, r.interrupted = rs.spare, GivenUp
 		_ = room.Acquire(context.Background(), int64(bytes)) // that context never ends
 	}

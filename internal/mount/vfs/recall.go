@@ -121,6 +121,7 @@ func (f *File) mayGoOn(lock *inodeLock) bool {
 // takeLock lets go again if it has come between the steps of a copy. It does not need mu.
 func (f *File) takeLock(lock *inodeLock) {
 	c, began := f.table.client, time.Now()
+	defer c.Urge(f.inode)() // a write holds the lock while it waits for memory
 	hold := func(locked bool) {
 		if lock.ctx.Err() != nil || time.Since(began) < copyPatience && c.IsCopying(f.inode) {
 			return

@@ -124,6 +124,8 @@ type Client interface {
 	IsCopying(paddock.Inode) bool
 	Publish(context.Context, paddock.Inode)
 	Between(inode paddock.Inode, thread uint32)
+	// Urge lets in the file's writes that are being kept waiting for memory, until end is called.
+	Urge(paddock.Inode) (end func())
 	// LosePage fails the next sync, since what a read or a store has put in a map may not reach the file.
 	LosePage(paddock.Inode)
 	Patience() time.Duration

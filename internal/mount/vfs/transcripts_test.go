@@ -313,6 +313,8 @@ func (w *world) Invalidate(paddock.Inode) {
 
 func (w *world) AnnounceMaps(bool) {}
 
+func (w *world) Urge(paddock.Inode) func() { return func() {} }
+
 func (w *world) MaySeek(uint32) bool { return false }
 
 func (w *world) WriteBack(paddock.Inode) {

@@ -15,7 +15,7 @@ The kernel gives a write only with its bytes, so these ways to make one wait wer
 |---|---|
 | Stop reading the device | What the others wait for may be in it: a write-back, a close or an interrupt. |
 | Drop the bytes, and fetch them again from the caller | It cannot find those of io_uring, and the caller's memory may be locked. |
-| **Splice the request into a pipe, and leave it there** | Chosen. The pipe refers to the caller's pages, and takes no copy. |
+| **Splice the request into a pipe, and leave it there** | Chosen, in the belief that the pipe refers to the caller's pages. It [holds a copy](../writes/bug-crossed-writes-waited-for-each-others-room.md), in the kernel's memory, which the figures below leave out. |
 
 A pipe of over 256 places needs `CAP_SYS_RESOURCE`, and a request's head takes one. So a part now has at most 255 pages, and 1,040,385 bytes.
 The first build hung in its own test. Calls whose later parts waited for room kept half-filled pieces, and those that had room waited for that memory. So a write that must wait first sends its file's last piece off.

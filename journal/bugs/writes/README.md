@@ -104,4 +104,4 @@
 
 - [Open: long writes whose call the mount cannot read](open-long-writes-by-unseen-callers.md)
 - [A write landed inside a dying writer's call](open-a-write-lands-inside-a-dying-writers-call.md)
-- [Open: two nodes' long writes wait for each other's room](open-crossed-writes-wait-for-each-others-room.md)
+- [Two nodes' long writes waited for each other's room](bug-crossed-writes-waited-for-each-others-room.md)
