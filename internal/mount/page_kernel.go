@@ -148,7 +148,9 @@ func (k kernel) Lock(inode paddock.Inode, locked func()) (taken bool) {
 	})
 }
 
-func (kernel) HasLeft(thread uint32) bool { return proc.Thread(thread).HasLeftChange() }
+func (k kernel) HasLeft(thread uint32, began time.Time) bool {
+	return k.device.HasCalledSince(thread, began) || proc.Thread(thread).HasLeftChange()
+}
 
 func (k kernel) AnnounceMaps(has bool) { k.device.AnnounceMaps(k.number, has) }
 

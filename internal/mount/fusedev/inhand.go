@@ -166,6 +166,15 @@ func (d *Device) MayOwe(thread uint32) bool {
 	return queued || first != 0
 }
 
+// HasCalledSince reports whether the thread is waiting for a request that was read after that moment. It is then done with all that it waited for before.
+func (d *Device) HasCalledSince(thread uint32, moment time.Time) bool {
+	first, _ := d.inHand.first(func(r request) bool {
+		h := r.header()
+		return h.Pid == thread && r.read.After(moment) && (HoldsUpCaller(h) || h.Opcode == opSetXattr || h.Opcode == opRemoveXattr)
+	})
+	return thread != 0 && first != 0
+}
+
 // Unanswered returns the oldest such requests.
 func (d *Device) Unanswered() (requests []Unanswered) {
 	const most = 1024

@@ -25,6 +25,7 @@ const (
 // The caller holds the inode's lock until then.
 type reply struct {
 	thread   uint32
+	began    time.Time // zero for a write
 	size     uint64
 	answered bool
 	// overtaken says that the kernel may be left with another size, and undercut that this may be a smaller one.
@@ -83,7 +84,7 @@ func (f *File) land() {
 func (f *File) landIfLeft() {
 	r, left := f.unlanded, false
 	if r != nil && r.answered && !r.isWrite {
-		f.unlocked(func() { left = f.table.kernel.HasLeft(r.thread) })
+		f.unlocked(func() { left = f.table.kernel.HasLeft(r.thread, r.began) })
 	}
 	if left && f.unlanded == r {
 		f.land()
@@ -237,7 +238,7 @@ func (f *File) Change(ctx context.Context, c Change, apply func() (size uint64, 
 		n = forChange
 	}
 	return f.change(ctx, n, c.Resizes, c.Thread, func() (err error) {
-		r := &reply{thread: c.Thread, undelegated: f.readers == 0 || f.held == delegation.None}
+		r := &reply{thread: c.Thread, began: time.Now(), undelegated: f.readers == 0 || f.held == delegation.None}
 		f.unlanded = r
 		if f.held == delegation.Exclusive {
 			err = f.drop(ctx, pagesOf(c.DropFrom, c.DropTo))

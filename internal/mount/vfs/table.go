@@ -89,8 +89,8 @@ type Kernel interface {
 	IsLocked(inode paddock.Inode, offset uint64) bool
 	// Lock runs locked while it holds the inode's lock. It reports false if there is no way to the file.
 	Lock(inode paddock.Inode, locked func()) bool
-	// HasLeft reports whether the thread is seen to be done with the change that was last answered.
-	HasLeft(thread uint32) bool
+	// HasLeft reports whether the thread is seen to be done with the change that was last answered, whose request we held at the moment began.
+	HasLeft(thread uint32, began time.Time) bool
 	// AnnounceMaps tells the machine's other mounts the answer to HasStorableMaps. It never waits.
 	AnnounceMaps(has bool)
 	// MaySeek reports whether the caller of a request may be in lseek(2), and so hold the inode's lock.

@@ -361,7 +361,7 @@ func (w *world) IsLocked(_ paddock.Inode, offset uint64) bool {
 	return locked(w, func() bool { return w.locked[offset/pageBytes] })
 }
 
-func (w *world) HasLeft(uint32) bool { return false }
+func (w *world) HasLeft(uint32, time.Time) bool { return false }
 
 func (w *world) HasEnded(uint32) bool { return false }
 

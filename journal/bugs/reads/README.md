@@ -1,5 +1,6 @@
 # Bugs: reads
 
+- [An open failed beside a slow rename that followed a chmod](bug-an-open-failed-beside-a-slow-rename.md)
 - [A warm evicted part of what it named](bug-a-warm-evicted-what-it-named.md)
 - [Reads that arrived swapped passed for a seek](bug-swapped-reads-passed-for-a-seek.md)
 - [A closed handle shrank the kernel's size](bug-a-closed-handle-shrank-the-kernels-size.md)
