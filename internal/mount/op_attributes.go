@@ -36,6 +36,9 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		return fs.statVisited(v, &out.Attr)
 	}
 	r := fs.begin(cancel, &in.InHeader)
+	if err := fs.inner.await(&r); err != nil {
+		return r.end(err)
+	}
 	fs.leases.Heard(r.thread())
 	if err := fs.passLeases(&r, in.NodeId); err != nil {
 		return r.end(err)

@@ -24,6 +24,8 @@ type place struct {
 	destroyed *atomic.Bool
 	// earlier is the device of the mount that has stayed beneath it, or 0.
 	earlier uint64
+	// inside has the paths within it that the last mount had others on.
+	inside []string
 }
 
 // takePlace readies the mount point for a new mount.
@@ -32,6 +34,10 @@ func takePlace(config Config, destroyed *atomic.Bool) (*place, error) {
 		return nil, err
 	}
 	p := &place{point: config.Mountpoint, supervised: config.Supervised, wasBare: mountpoint.IsBare(config.Mountpoint), destroyed: destroyed}
+	p.inside = lostInside(config)
+	if err := config.Note.SetInside(p.inside); err != nil && p.supervised { // since this process may die before it has barred them
+		return nil, fmt.Errorf("the mount cannot leave a note for its next process: %w", err)
+	}
 	return p, mountpoint.Trim(p.point)
 }
 

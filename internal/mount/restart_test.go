@@ -3,6 +3,7 @@ package mount_test
 import (
 	"encoding/binary"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -176,4 +177,46 @@ func TestStoppingAMountKeepsEveryStoreThatDidNotFault(t *testing.T) {
 		}
 		c.Restart("mount1")
 	}
+}
+
+func TestARestartLeavesNoPathOfAnInnerMountBare(t *testing.T) {
+	c := smallCluster(t, "--mounts", "1")
+	c.Stop("mount1")
+	process := supervise(t, c)
+	scratch, settings, gone := c.Mount(1, "show", "local scratch"), c.Mount(1, "settings"), c.Mount(1, "gone")
+	local := t.TempDir()
+	put(t, local, "settings", nil)
+	put(t, c.Mount(1), "settings", nil)
+	for _, dir := range []string{scratch, gone} {
+		must(t, os.MkdirAll(dir, 0o755))
+		must(t, unix.Mount("", dir, "tmpfs", 0, ""))
+	}
+	must(t, unix.Mount(local+"/settings", settings, "", unix.MS_BIND, ""))
+	put(t, scratch, "frame", nil)
+	endWatch := sync.OnceFunc(watchPlace(t, scratch+"/frame"))
+	defer endWatch()
+	clustertest.Eventually(t, "the mount has noted them", func() bool {
+		notes, _ := filepath.Glob(mountpoint.NotesDir() + "/inside.*")
+		return slices.ContainsFunc(notes, func(note string) bool {
+			text, _ := os.ReadFile(note)
+			return string(text) == "gone\x00settings\x00show/local scratch"
+		})
+	})
+	for i, name := range []string{"SIGKILL", "an abort", "SIGTERM"} {
+		if i == 2 {
+			must(t, unix.Unmount(gone, 0))
+		}
+		endings[name](process, c.Mount(1))
+		<-process.Ended()
+		process = supervise(t, c)
+		expectErrno(t, "a save after "+name, os.WriteFile(scratch+"/next", nil, 0o644), syscall.ENOTCONN)
+		expectErrno(t, "an overwrite after "+name, os.WriteFile(settings, nil, 0o644), syscall.ENOTCONN)
+	}
+	endWatch()
+	put(t, gone, "frame", nil)
+	for _, path := range []string{scratch, settings} {
+		must(t, unix.Unmount(path, 0))
+	}
+	put(t, scratch, "next", nil)
+	c.Stop("mount1")
 }

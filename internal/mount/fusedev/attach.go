@@ -41,17 +41,36 @@ func (d *Device) makeRoot(options *fuse.MountOptions) (fd int, err error) {
 }
 
 // connect leaves the root of the new filesystem in d.root.
-func (d *Device) connect(kind, source, name string, words []string, create func(context int) error) (int, error) {
-	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return 0, fmt.Errorf("/dev/fuse: %w", err)
+func (d *Device) connect(kind, source, name string, words []string, create func(context int) error) (fd int, err error) {
+	fd, d.root, err = newConnection(kind, source, name, unix.S_IFDIR, words, create)
+	return fd, err
+}
+
+func newConnection(kind, source, name string, rootMode uint32, words []string, create func(context int) error) (fd, root int, err error) {
+	if fd, err = unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0); err != nil {
+		return 0, 0, fmt.Errorf("/dev/fuse: %w", err)
 	}
-	settings := fmt.Sprintf("subtype=%s,fd=%d,rootmode=%o,user_id=0,group_id=%d", name, fd, unix.S_IFDIR, os.Getegid())
-	if d.root, err = mountNowhere(kind, create, slices.Concat(strings.Split(settings, ","), words, []string{"source=" + source})...); err != nil {
+	settings := fmt.Sprintf("subtype=%s,fd=%d,rootmode=%o,user_id=0,group_id=%d", name, fd, rootMode, os.Getegid())
+	if root, err = mountNowhere(kind, create, slices.Concat(strings.Split(settings, ","), words, []string{"source=" + source})...); err != nil {
 		unix.Close(fd)
-		return 0, err
+		return 0, 0, err
 	}
-	return fd, nil
+	return fd, root, nil
+}
+
+// MountDead covers the file or directory of a descriptor with a filesystem whose connection has ended, so that every call on it fails.
+func MountDead(target int, name string, isDir bool) error {
+	mode := uint32(unix.S_IFREG)
+	if isDir {
+		mode = unix.S_IFDIR
+	}
+	fd, root, err := newConnection("fuse", name, name, mode, []string{"allow_other", "nosuid", "nodev"}, unix.FsconfigCreate)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(root)
+	unix.Close(fd)
+	return unix.MoveMount(root, "", target, "", unix.MOVE_MOUNT_F_EMPTY_PATH|unix.MOVE_MOUNT_T_EMPTY_PATH)
 }
 
 func (d *Device) attachRoot(point string) error {
