@@ -30,6 +30,7 @@ type unendedCopy struct {
 	call            int
 	serial          uint64
 	rest            schema.Span
+	sent, length    uint64        // the bytes of its earlier parts, or fewer, and those of this one
 	program         *proc.Program // nil if it cannot be seen
 	// replaceable says that another thread's execve(2) would take over the thread's number.
 	replaceable bool
@@ -54,8 +55,10 @@ func (fs *filesystem) watchCopy(r *request, f *openFile, call proc.Call, part *c
 		return
 	}
 	c := &unendedCopy{file: f, thread: thread, process: r.asker().Process(), call: call.Number, serial: part.Call.Serial, rest: schema.Span{From: reached, To: end}}
-	if last != nil && last.thread == thread && last.serial == c.serial {
-		c.program = last.program
+	if c.length = uint64(len(part.Data)); last != nil && last.thread == thread && last.serial == c.serial {
+		if c.program = last.program; part.Offset == last.rest.From {
+			c.sent = last.sent + last.length
+		}
 	} else {
 		c.program = fs.programs.Of(r.asker())
 	}
@@ -75,6 +78,12 @@ func (fs *filesystem) watchCopy(r *request, f *openFile, call proc.Call, part *c
 
 // wasReplaced reports whether the thread's number may now be that of a thread whose execve(2) has killed it.
 func (c *unendedCopy) wasReplaced() bool { return c.replaceable && c.program.HasEnded() }
+
+// mayBeReplacedBy reports whether a closer that has the copier's number, and whose program has ended, may be another thread.
+// A copier that was killed has been counted among the process's dead threads by then, with all that it had sent.
+func (c *unendedCopy) mayBeReplacedBy(closer *proc.Caller) bool {
+	return c.replaceable && !closer.Thread.IsDying() && !closer.OthersWroteLess(c.sent)
+}
 
 // awaitsVerdict reports whether a close may still show that the copy is to be dropped.
 func (c *unendedCopy) awaitsVerdict() bool {
@@ -100,7 +109,7 @@ func (fs *filesystem) judgeCopy(r *request) {
 	}
 	c.judging.Store(true)
 	defer c.judged.Store(true)
-	if !fs.unended.CompareAndDelete(r.inode, c) || closer.Thread == c.thread && !fs.diedIn(closer, c) && !(replaced && c.replaceable && !closer.Thread.IsDying()) {
+	if !fs.unended.CompareAndDelete(r.inode, c) || closer.Thread == c.thread && !fs.diedIn(closer, c) && !(replaced && c.mayBeReplacedBy(closer)) {
 		return
 	}
 	c.file.LeaveIncomplete(c.rest)

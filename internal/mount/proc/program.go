@@ -87,6 +87,18 @@ func (p *Program) SeemsToRun() bool {
 // EndsProgram is for a caller that is closing a file. New kernels have execve(2) do that while it still has the old memory, and then show the call.
 func (c *Caller) EndsProgram() bool { return c.IsExecuting() || c.Call().endsProgram() }
 
+// OthersWroteLess reports whether the process's other threads, living and dead, are seen to have written fewer bytes than that in all.
+// It is for a caller whose execve(2) has ended them, and is false where that call holds the lock of their counts.
+func (c *Caller) OthersWroteLess(bytes uint64) bool {
+	if c.IsExecuting() || !c.Call().endsProgram() {
+		return false
+	}
+	own, ownErr := strconv.ParseUint(field(c.Thread.read("io"), "wchar"), 10, 64)
+	text, _ := os.ReadFile("/proc/" + strconv.Itoa(int(c.Process())) + "/io") // without which there is no number
+	all, allErr := strconv.ParseUint(field(text, "wchar"), 10, 64)
+	return ownErr == nil && allErr == nil && all-own < bytes
+}
+
 func (c Call) endsProgram() bool {
 	return c.Number == unix.SYS_EXIT_GROUP || c.Number == unix.SYS_EXECVE || c.Number == unix.SYS_EXECVEAT
 }

@@ -4,5 +4,3 @@
 
 - `scanner-stalls-no-write-back`: the scanner's read of a map with dirty pages goes through `TakeStores` to `reopen`, which waits for the scanner's own verdict. It failed 5 runs of 5.
 - `squashed-lmdb-writers-take-turns`: by reading, the mount opens the file as squashed root to wake a waiter, and is refused if its mode is 600. It failed 2 runs of 2.
-
-The same tester found that `finished-copy-outlasts-an-execve` gives a false `EIO`, since [a close by `execve`](../../../cases/writes/copy-cut-by-an-execve-replaces-nothing) now counts as the end of a copy's program. The loss that this cured was worse.

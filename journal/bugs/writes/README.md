@@ -99,6 +99,7 @@
 - [A closed file waited with the rename of another](bug-a-closed-file-waited-with-anothers-rename.md)
 - [A rename overtook the loss of a killed ring's write](bug-a-rename-overtook-a-killed-rings-loss.md)
 - [A copy that another thread's execve killed left a complete file](bug-a-copy-that-an-execve-killed-was-complete.md)
+- [A copy that had returned was incomplete after its own thread's execve](bug-a-finished-copy-was-incomplete-after-an-execve.md)
 
 ## Attempts that failed
 
