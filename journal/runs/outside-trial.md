@@ -14,7 +14,7 @@ Most runs were of `b2a424cb`, and the last few of `e4848075`. They had three cor
 | `upgrade finish` passed over two older mounts that were fenced. They went on reading, rightly, and the one that tried could not rejoin. | None | The manual now says so. A later level must not change what such a mount reads. |
 | The rename of a file gave `EINTR` twice, with no signal, while two nodes moved the directories above it. | None | A plainer load made 8,600 renames without it. Both were before `6e12b097`, which may be the cure. That was not tried. |
 | `paddock du` and `trash list` say of a path in a snapshot that it "is not on a Paddock mount". | None | Open. |
-| If a scratch directory is deleted and made again, `trash restore` rightly leaves its subdirectories, but blames "other owners or permissions". | None | Open. |
+| If a scratch directory is deleted and made again, `trash restore` rightly leaves its subdirectories, but blames "other owners or permissions". | None | The message now names both causes. |
 
 The first two came from reading the code beside the manual, and not from a random load.
 

@@ -25,7 +25,7 @@ const directoriesAtOnce = 16
 var (
 	ErrNotInTrash       = errors.New("the trash has nothing there that you may restore")
 	ErrNameTaken        = errors.New("something newer has its name")
-	ErrOtherPermissions = errors.New("a directory above it has been made again, with other owners or permissions")
+	ErrOtherPermissions = errors.New("a directory above it has been made again, with other owners or permissions, or is no longer scratch")
 	ErrThinned          = errors.New("the trash no longer has all that was deleted from it")
 	ErrWithheld         = errors.New("you may not restore all that was deleted from it")
 	ErrMoving           = errors.New("directories keep being renamed there, and one may have been missed; run this again")

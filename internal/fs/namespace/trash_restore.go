@@ -95,6 +95,9 @@ func (c *Call) Restore(r *api.RestoreRequest) (*api.Attr, error) {
 	if err := firstOf(c.mayFill(to), c.mayReparent(place{dir: from}, to, n), c.mayRelink(n, link, entry)); err != nil {
 		return nil, err
 	}
+	if n.IsDir() && n.Scratch == schema.InScratch && !to.dir.isScratch() { // no snapshot would ever show what it holds
+		return nil, api.ErrOtherPermissions
+	}
 	if !n.hasRoomForLink() {
 		return nil, syscall.EMLINK
 	}

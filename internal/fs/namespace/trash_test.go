@@ -236,6 +236,23 @@ func TestADirectoryThatWasMadeAgainGetsTheOldFilesOnlyWithTheSamePathAndPermissi
 	}
 }
 
+func TestAScratchDirectoryIsRestoredOnlyIntoAnother(t *testing.T) {
+	tr := newTree(t, "d/")
+	tr.keep("", time.Hour)
+	do(tr, (*Call).Exclude, api.ExcludeRequest{Dir: tr.resolve("d")})
+	tr.must(tr.create("d/sub/"))
+	tr.must(tr.remove("d/sub/"))
+	request := tr.restoring("d/sub")
+	tr.must(tr.remove("d/"))
+	tr.must(tr.create("d/"))
+	request.Dir, request.Via = tr.resolve("d"), []api.TrashName{tr.trash("")[0].TrashName}
+	tr.expect("outside scratch", try(tr, (*Call).Restore, request), api.ErrOtherPermissions)
+	do(tr, (*Call).Exclude, api.ExcludeRequest{Dir: request.Dir})
+	if do(tr, (*Call).Restore, request); tr.String() != "d/ d/sub/" {
+		t.Errorf("got %s", tr)
+	}
+}
+
 // fragment gives a file pieces that are each split in two by another.
 func (tr *tree) fragment(id paddock.Inode, pieces uint64) {
 	request := api.PublishRequest{Inode: id}

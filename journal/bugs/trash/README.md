@@ -1,5 +1,6 @@
 # Bugs: trash
 
+- [A restore carried scratch directories outside, and snapshots then lacked them](bug-a-restore-carried-scratch-outside.md)
 - [A restore missed a directory that kept moving](bug-a-restore-missed-a-directory-that-kept-moving.md)
 - [A truncation into the trash walked over its own tombstones](bug-a-truncation-walked-its-own-tombstones.md)
 - [Expiry asked every partition for each partition](bug-expiry-asked-every-partition-for-each.md)
