@@ -69,21 +69,25 @@ func (k kernel) NotePages(inode paddock.Inode, pages vfs.Pages) {
 	k.device.Guard.KeepPages(uint64(inode), k.timesOf(inode, f))
 }
 
-// timesOf leaves the guard half of the delegation's time if the mount is silent, and the servers' margin if it runs. It needs guarded.mu.
+// timesOf needs guarded.mu.
 func (fs *filesystem) timesOf(inode paddock.Inode, f *guardedFile) guard.Pages {
 	now := boottime.Now()
 	lasts := max(fs.client.DelegationLasts(inode), 0)
-	left := max(lasts-fs.guarded.lead, 0)
+	if lasts == 0 && fs.client.Delegation(inode) >= f.Held { // there is none to lose, or the servers do not know of it
+		f.lost = fs.client.UnleasedUntil(inode)
+		return guard.Pages{Due: now, Lost: f.lost, Storable: f.Storable}
+	}
+	return f.timesUnder(now, lasts, fs.guarded.lead)
+}
+
+// timesUnder leaves the guard half of the delegation's time if the mount is silent, and the servers' margin if it runs.
+func (f *guardedFile) timesUnder(now time.Time, lasts, lead time.Duration) guard.Pages {
+	left := max(lasts-lead, 0)
 	lost := now.Add(left)
 	if f.Storable {
 		lost = lost.Add(orderlyFor)
 	}
-	switch {
-	case left > 0:
-		f.lost = lost
-	case lasts == 0 && fs.client.Delegation(inode) >= f.Held: // there is none to lose, or the servers do not know of it
-		f.lost = fs.client.UnleasedUntil(inode)
-	case f.lost.IsZero() || lost.Before(f.lost):
+	if left > 0 || f.lost.IsZero() || lost.Before(f.lost) {
 		f.lost = lost
 	}
 	return guard.Pages{Due: now.Add(lasts / 2), Lost: f.lost, Storable: f.Storable}

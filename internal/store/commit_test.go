@@ -205,11 +205,17 @@ func TestASnapshotHoldsUpNoChange(t *testing.T) {
 		c.slowSyncs(10 * time.Millisecond)
 		defer c.keepPreparing(key(1, "busy"))()
 		s := c.leader(1).store()
-		conflictsBeside := func(span kv.Range) float64 {
+		conflictsBeside := func(look func()) float64 {
 			defer hammer(1, func(ctx context.Context, _ string) { s.Update(ctx, 1, put(key(1, "other"), "v")) })()
 			before := c.leader(1).count("conflicts")
 			for range 20 {
 				time.Sleep(50 * time.Millisecond)
+				look()
+			}
+			return c.leader(1).count("conflicts") - before
+		}
+		snapshotOf := func(span kv.Range) func() {
+			return func() {
 				snapshot, err := s.SnapshotOf(within(t, 2*time.Second), 1, span)
 				c.must(err)
 				if value, err := snapshot.Get(key(1, "wanted")); string(value) != "v" {
@@ -217,10 +223,18 @@ func TestASnapshotHoldsUpNoChange(t *testing.T) {
 				}
 				c.must(snapshot.Close())
 			}
-			return c.leader(1).count("conflicts") - before
 		}
-		if narrow, whole := conflictsBeside(kv.Only(key(1, "wanted"))), conflictsBeside(table(1)); narrow > 0 || whole > 0 {
+		if narrow, whole := conflictsBeside(snapshotOf(kv.Only(key(1, "wanted")))), conflictsBeside(snapshotOf(table(1))); narrow > 0 || whole > 0 {
 			t.Errorf("%v changes ran again beside snapshots of one key, and %v beside those of all", narrow, whole)
+		}
+		claimAll := func() {
+			place := s.ticketSince(time.Now())
+			c.must(s.leader(1).awaitReadable(within(t, 2*time.Second), read{From: table(1).From, To: table(1).To}, place))
+			time.Sleep(50 * time.Millisecond)
+			s.leader(1).releaseClaims(place)
+		}
+		if conflictsBeside(claimAll) == 0 {
+			t.Error("no change ran again beside a reader that claims every key, so the count shows nothing")
 		}
 	})
 }

@@ -392,3 +392,43 @@ func TestEverythingGoesOnceTheMountHasEnded(t *testing.T) {
 		}
 	})
 }
+
+func TestPagesAreTakenAtTheirTimeAndNoSooner(t *testing.T) {
+	for name, c := range map[string]struct {
+		beat, taken time.Time
+	}{"long silent": {at(0), at(3)}, "lately heard": {at(4), at(4).Add(grace)}, "running": {at(7), at(7)}} {
+		inWorld(t, name, func(t *testing.T, w *world) {
+			w.put(file, 0, 1, clean)
+			w.KeepPages(file, Pages{Due: at(3), Lost: at(7)})
+			w.shared.beat.Store(dueAt(c.beat))
+			const hair = 2 // the lowest bit of a row's time says what it is for
+			left := func(now int64) (pages int, next int64) {
+				next = w.sweeper.look(now)
+				w.sweeper.step(now)
+				synctest.Wait()
+				return w.left(clean), next
+			}
+			if pages, next := left(dueAt(c.taken) - hair); pages != 1 || next >= dueAt(c.taken)+hair {
+				t.Errorf("just before its time, %d pages are left, and the next look is %d ns late", pages, next-dueAt(c.taken))
+			}
+			if pages, _ := left(dueAt(c.taken) + hair); pages != 0 {
+				t.Error("the page has outlasted its time")
+			}
+		})
+	}
+}
+
+func TestARangeIsCutUnlessTheMountHasEnded(t *testing.T) {
+	for name, ended := range map[string]bool{"ended": true, "stopped": false} {
+		inWorld(t, name, func(t *testing.T, w *world) {
+			w.put(file, 0, 1, stuck)
+			w.put(file, 1, 1, clean)
+			if w.KeepPages(file, Pages{Due: at(3)}); ended {
+				w.sweeper.end()
+			}
+			if w.runUntil(4); (w.mostThreads > 1) == ended || (w.left(clean) > 0) != ended {
+				t.Errorf("%d notices have slept, and %d clean pages are left", w.mostThreads, w.left(clean))
+			}
+		})
+	}
+}
