@@ -15,7 +15,7 @@ Each decision has one file, with the problem, the options and their numbers, the
 | Upkeep | [Rebuilding copies](decisions/healing.md), [a stored state for each copy](decisions/copy-states.md), [reclaiming space](decisions/reclaiming.md), [orphans without a scan](decisions/extent-digests.md), [compaction beside the data](decisions/compaction-beside-the-data.md), [few sets of servers](decisions/copy-sets.md), [what failures cost at a petabyte](decisions/costs-at-a-petabyte.md), [fsck and the scrubber](decisions/checker.md) |
 | Caching | [A cache that is never stale](decisions/caching.md), [filling it in batches](decisions/shelves.md), [fewer calls](decisions/fewer-calls.md), [only the commits](decisions/only-commits.md), [keeping inputs](decisions/inputs.md), [directories in the kernel's cache](decisions/lent-directories.md), [leased names](decisions/leased-names.md), [what waits for a dead reader](decisions/dead-readers.md), [one table of names](decisions/one-table-of-names.md) |
 | Pages and maps | [Delegations](decisions/delegations.md), [one record for each file](decisions/one-record-for-each-file.md), [older kernels](decisions/older-kernels.md), [direct reads into a map](decisions/pages-that-leave-unasked.md), [why a node's death can fail a map's other users](decisions/deaths-that-a-map-must-hear-of.md) |
-| Callers | [Why every mount needs root](decisions/root-mounts.md), [PID namespaces](decisions/callers.md), [calls that cannot be read](decisions/untraced-callers.md), [finding the end of a `write`](decisions/write-atomicity.md), [calls that come in parts](decisions/calls-in-parts.md), [what a kill leaves behind](decisions/killed-writes.md), [one record of the caller](decisions/caller-record.md), [one state for every read](decisions/one-state-for-every-read.md), [a guard for stopped mounts](decisions/guard.md), [inputs in the page cache](decisions/inputs-in-the-page-cache.md), [cost that follows the bytes](decisions/cost-follows-the-bytes.md), [a cache on the node's disk](decisions/disk-cache.md), [signals and early renames](decisions/ordinary-programs.md), [what the kernel decides alone](decisions/what-the-kernel-decides.md), [what was put down to others](decisions/what-was-put-down-to-others.md) |
+| Callers | [Why every mount needs root](decisions/root-mounts.md), [PID namespaces](decisions/callers.md), [calls that cannot be read](decisions/untraced-callers.md), [finding the end of a `write`](decisions/write-atomicity.md), [calls that come in parts](decisions/calls-in-parts.md), [what a kill leaves behind](decisions/killed-writes.md), [one record of the caller](decisions/caller-record.md), [one state for every read](decisions/one-state-for-every-read.md), [a guard for stopped mounts](decisions/guard.md), [inputs in the page cache](decisions/inputs-in-the-page-cache.md), [cost that follows the bytes](decisions/cost-follows-the-bytes.md), [a cache on the node's disk](decisions/disk-cache.md), [a mount's end and its coming back](decisions/a-mounts-life.md), [three answers from `/proc`](decisions/three-answers-from-proc.md), [signals and early renames](decisions/ordinary-programs.md), [what the kernel decides alone](decisions/what-the-kernel-decides.md), [what was put down to others](decisions/what-was-put-down-to-others.md) |
 | Names | [Look-ups](decisions/look-ups.md), [file handles and listings](decisions/handles-and-listings.md), [bind mounts and hard links](decisions/link-serials.md) |
 | Speed | [The baseline](decisions/baseline.md), [the bottleneck as it moved](decisions/speed.md), [a file's cost in the kernel](decisions/mount.md), [a call's cost](decisions/cpu-per-call.md), [the load](decisions/farm-load.md), [the main job](decisions/main-job.md), [the account of one file](decisions/account-of-a-file.md), [other filesystems](decisions/results-of-format-1.md), [separate machines](decisions/scale.md), [the requests of a file](decisions/requests-of-a-file.md), [what a request costs](decisions/cost-of-a-request.md), [one busy leader](runs/busy-leader.md) |
 | Testing | [The checks in two lanes](decisions/checks.md), [one load and one judge](decisions/judges.md), [faults on real processes](decisions/torture.md), [known losses](decisions/losses.md), [suspected losses](decisions/suspected-losses.md), [the losses that stayed open](decisions/open-losses.md) |

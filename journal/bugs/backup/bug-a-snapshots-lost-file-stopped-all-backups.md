@@ -8,6 +8,6 @@
 
 **Fix.** A piece that only the trash or snapshots have is traced to the files that once had it. For a piece that was never a named loss, the advice is to delete the snapshots or to run the repair.
 
-**Test.** `backup-begins-once-a-snapshots-lost-file-is-deleted`, `TestABackupBeginsOnceALostFileIsGoneFromAllButItsOldVersions`.
+**Test.** `backup-begins-once-a-snapshots-lost-file-is-deleted`, `backup-begins-once-a-lost-file-is-made-again`, `TestABackupBeginsOnceALostFileIsGoneFromAllButItsOldVersions`.
 
 **Left.** The leader remembers in memory which files it has said to delete, as before. After an election between the advice and the delete, it gives the second advice.

@@ -2,6 +2,8 @@
 
 **Found by** two testers, both models, with seven cases whose names begin with `off-site-copy-`.
 
+**How it showed.** The copy exited with 0 and lacked files for good, after a restart of the mount, an outage, a failed run or one name in Latin-1.
+
 **Causes.** The script took any failure of a test for "the parent has gone". It reused the snapshot of a failed run, and guessed what the target held from the names of snapshots. Bash read names as UTF-8. Rsync was shown only some names of a linked file.
 
 **Fix.** It is written again in Python. A record beside the target names the snapshot that the target equals, and the paths that an unfinished run may have touched. It is written before any change.
@@ -15,7 +17,7 @@ Each run takes its own snapshot. Only `ENOENT` means that a path has gone, and p
 
 To keep every failed run's snapshot would also have told the next run what was touched. But a vault that is full for a month would then hold thirty snapshots, so the record has the paths instead.
 
-**What a second tester found.** The record was synced and the files were not, so a power cut at the target left empty files for good. And a record beside a mount point stays when its disk is swapped.
+**What a second tester found.** The record was synced and the files were not, so a power cut at the target left empty files for good. And a record beside a mount point stays when its disk is swapped (`off-site-copy-outlasts-a-power-cut-at-its-target`, `off-site-copy-notices-that-its-disk-was-away`).
 Every file is now synced, and the record has the inode and birth time of a local target. Rsync shows neither of a remote one, so there the record must be on the same disk, and be put back with it.
 
 **Cost.** A changed file with a name that the diff lacks makes the run compare the attributes of the whole show. A target that has no record is read whole, once.

@@ -79,6 +79,7 @@
 - [Idle threads slowed a map's write-back](bug-idle-threads-slowed-a-write-back.md)
 - [A load that had been answered hid its pages from the guard](bug-an-answered-load-hid-pages-from-the-guard.md)
 - [An on-access scanner stalled recalls](bug-a-virus-scanner-stalled-recalls.md)
+- [`syncfs` missed write-backs that had been answered early](bug-syncfs-missed-write-backs-that-were-answered-early.md)
 
 ## Attempts that failed
 

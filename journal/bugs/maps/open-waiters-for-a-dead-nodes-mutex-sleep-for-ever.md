@@ -22,7 +22,7 @@ It knows a robust mutex by the waiter's own robust list, and not by any file's f
 
 A denial must be heard from each epoch, so a mount or a leader of level 1 only leaves the waiters as they were.
 
-**Tests.** `lease`: `TestAMutexsOwnerIsGoneOnlyOnceItsNodeIsFenced` and its two neighbours. `mount`: `TestAMutexIsPassedOnOnlyIfNobodyHadItWhenItWasTagged`. `proc`: `TestAWaiterForARobustMutexIsWokenByASwapOfItsWord`.
+**Tests,** of which only the first case remains. `lease`: `TestAMutexsOwnerIsGoneOnlyOnceItsNodeIsFenced` and its two neighbours. `mount`: `TestAMutexIsPassedOnOnlyIfNobodyHadItWhenItWasTagged`. `proc`: `TestAWaiterForARobustMutexIsWokenByASwapOfItsWord`.
 Cases: `lmdb-writer-outlasts-a-dead-writers-node`, `lmdb-mutex-passes-on-only-from-the-dead`, and `lmdb-waiter-hears-of-lost-stores`, which alone tests the `SIGBUS`.
 
 **Cost.** A wait of over 2 s makes each node that has the file open read its processes' maps, at pauses that double up to 30 s. A thread that is born with a late owner's ID, locks during the first search and unlocks during the second, gets `EPERM` from that unlock.

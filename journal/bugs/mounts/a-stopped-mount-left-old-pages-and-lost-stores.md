@@ -11,6 +11,7 @@ It took the stores of maps once, for 5 s at most, and went on loading pages afte
 If the stores cannot be taken within the patience, the exit status is 1. If the guard does not finish, the epoch is left to expire. A guard that dies during its last work is started again.
 
 `umount -f -l` was taken for a plain unmount, so the mount did not wait for the attributes that it had lent. Only the kernel's `DESTROY` now counts as one.
+A write through the page cache, or a new `O_RDWR` open, could still leave a page to store to after the last stores had been taken. Both now give `ENOTCONN` once the end has begun (`6b7a6926`).
 
 **Tests.** `TestEachEndOfAMountLeavesNoOldMapNoBarePlaceAndTheSameHold`, `TestStoppingAMountKeepsEveryStoreThatDidNotFault`, and the case `terminated-mount-maps-no-old-input`.
 

@@ -44,3 +44,7 @@
 ## Attempts that failed
 
 - [Open: a starved reader of pages may get zeros](open-zeros-for-a-starved-reader.md)
+
+## Open
+
+- [A new input's reads ask for its attributes](open-a-new-input-asks-for-its-attributes.md)

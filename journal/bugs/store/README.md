@@ -16,7 +16,6 @@
 - [A metadata server took six times its `--memory`](bug-a-server-took-six-times-its-memory.md)
 - [Equal servers under a CPU quota passed their leads round](bug-servers-under-a-cpu-quota-passed-their-leads-round.md)
 - [A busy partition kept two seconds of log](bug-a-busy-partition-kept-two-seconds-of-log.md)
-- [A leader on a lossy link is slow to give way](open-a-lossy-leader-is-slow-to-give-way.md)
 - [A full leader kept its lead](bug-a-full-leader-kept-its-lead.md)
 - [A mount believed servers that had gone back](bug-a-mount-believed-servers-that-had-gone-back.md)
 - [A quick start on an empty directory made the real disk old](bug-a-quick-empty-start-made-the-real-disk-old.md)
@@ -73,6 +72,8 @@
 - [Thousands of quotas kept the servers busy for good](bug-thousands-of-quotas-kept-the-servers-busy.md)
 - [After an upgrade, counting stopped for good at much-linked files](bug-counting-stopped-at-much-linked-files.md)
 - [Any quota made the totals eight times dearer](bug-any-quota-made-totals-eight-times-dearer.md)
+- [Reads formed a convoy on the leader's mutex](bug-reads-formed-a-convoy-on-the-leaders-mutex.md)
+- [`status` waited for an older leader](bug-status-waited-for-an-older-leader.md)
 
 ## Attempts that failed
 
@@ -80,3 +81,4 @@
 
 ## Open
 
+- [A leader on a lossy link is slow to give way](open-a-lossy-leader-is-slow-to-give-way.md)

@@ -10,4 +10,4 @@
 
 **What is left.** A set whose servers are lost one after another, each after the last was replaced, can still end on the servers of another. Those have room for it.
 
-**Test.** `TestASetThatIsLateKeepsItsPartitions`.
+**Tests.** `TestASetThatIsLateKeepsItsPartitions`, and `status-says-that-a-late-set-is-needed`.

@@ -42,7 +42,3 @@
 - [A short outage expired the trash](bug-a-short-outage-expired-the-trash.md)
 - [An absent set kept a trash policy from a sound tree](bug-an-absent-set-kept-a-policy-from-a-sound-tree.md)
 - [Two walks of the trash missed a directory that was renamed](bug-walks-missed-a-renamed-directory.md)
-
-## Open
-
-- [The trash's expiry costs the square of the partitions](open-expiry-costs-the-square-of-the-partitions.md)
