@@ -284,14 +284,17 @@ func (s *server) isStaging() bool {
 
 func TestTheLogIsNotCutBeyondWhatTheStateHasFlushed(t *testing.T) {
 	t.Parallel()
-	const bytes = 96 << 10 // more than so small a disk keeps of its logs, and less than fills a write buffer
-	simulate(t, 1, 128, func(t *testing.T, c *cluster) {
+	const bytes = 160 << 10 // more than so small a disk keeps of its logs, and less than fills a write buffer
+	simulate(t, 1, 2, func(t *testing.T, c *cluster) {
 		c.servers[0].usage.Store(&vfs.DiskUsage{TotalBytes: 1 << 20, AvailBytes: 1 << 20})
 		c.boot()
 		fill(c, 0, bytes)
 		time.Sleep(time.Second)
 		c.put(key(1, "k"), "syncs the log")
 		c.crash(c.servers[0])
+		if kept := c.logBytes(c.servers[0]); kept >= bytes {
+			t.Fatalf("the log has %d bytes, and so was never cut", kept)
+		}
 		c.start(c.servers[0])
 		c.expectOnlyFrom(c.servers[0], 0, bytes)
 	})
