@@ -57,7 +57,8 @@ After the fixes of backlogs, healing, quotas and the mount's memory, the main jo
 | [The off-site copy](bugs/backup/bug-the-off-site-copy-succeeded-with-files-missing.md) | The target syncs each file. |
 | [Long reads](bugs/reads/bug-a-long-read-beside-a-truncation-was-short.md) | Each byte after the first megabyte is copied twice more: one call of 64 MiB took 85 ms against 70. Each direct read of over 256 KiB looks at its call in `/proc`. |
 | [A stranger's message into a map](bugs/maps/bug-a-message-into-a-map-was-lost.md) | Every recall of a map reclaims its pages. `locked-mapping-loses-no-update` took 68 and 86 s on a busy machine, and now passes its limit of 100 s there. |
-| The mount's memory | A read or write beyond the mount's share waits for those ahead of it, and its patience begins with its turn. A part of a call is a page shorter. |
+| The mount's memory | A read or write beyond the mount's share waits for those ahead of it, and its patience begins with its turn. A part of a call is a page shorter. Each file [whose recall waits](bugs/writes/bug-crossed-writes-waited-for-each-others-room.md) can take a megabyte beyond that share. A write that waits in a pipe takes up to 1 MB of the kernel's memory, which `--memory` does not count. |
+| [Mounts inside a mount](bugs/mounts/bug-a-restart-dropped-the-mounts-inside.md) | Each mount polls the table of mounts once a second, and reads it if it has changed or anything is mounted inside. After a restart, such a path gives errors until it is unmounted. |
 | Writes through io_uring | While a ring writes a file, each request of that mount takes two or three more system calls. That was not timed. |
 | An open across a fence | An open for writing waits while the mount's lease has run out by its own clock. |
 | Renames beside a closed file | A rename or link no longer carries the end of other files' writing, which takes a commit of its own if no other change comes within 10 ms. |

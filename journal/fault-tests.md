@@ -611,3 +611,63 @@ New in the checks are `sim/margins`, seven cases in `cases/quick`, and two on Li
 `dead-writer-costs-the-same-at-any-size` still fails now and then. The loader's own sweep is not the cause: with a wait for that it failed 1 run of 9.
 
 A tester read `loaded-cluster-rolls-from-level-1` as sound but not strict: it sets no limit on stalls, and does not check that level 2 is in force. It held after these fixes, at `0cc35adc` and a few commits more. That tester also rolled fixed sets with a backup before these fixes, and found the edited line of `encodings.txt` sound.
+
+## A reading of all that had none
+
+The reader, a model, wrote none of these changes. Its runs had two cores of a busy machine, with two to four cases at once and often a compiler beside them. Its own changes to tests have had no second reading.
+
+### Changes from before `b081fdbd`
+
+| Change | Verdict | What was done |
+|---|---|---|
+| `changed-inputs-give-one-state` accepted a length that the file never had (`6d179076`). | **Looser.** | Undone. No such length came in 7 runs, but [one read was mixed](#one-mixed-read). |
+| `waiting-create-holds-up-no-input` stopped probing the name that is then made (`e51e1102`). | **Looser,** since it no longer tested a stale "missing". | It probes that name again, keeps its tighter limit, and held 7 of 7. |
+| `seek-into-a-killed-write-stays` ignores an error from `close` (`e147374e`). | As strict. That is only after a try which it discards. | |
+| `unfound-write.c` pauses until its task ends (`95866057`). | As strict. A task that took a short result used to end the case with no verdict. No case has a task that takes the result as it is ended. | |
+| `TestOnlyADirectoryWhoseSubdirectoriesKeepChangingIsNoLongerGranted` asks twice (`59f6d934`). | As strict. It still demands exact counts of recalls, and a refusal must now outlast two questions. It forgives one refused grant, which costs only a call. | |
+| The fuzzer of snapshots became `TestOutrageousRequestsSpoilNoSnapshot` (`31003bc0`). | **Looser.** It sends as many requests as the ten seeds did, but never new ones. | Thirty random seeds passed. It stays fixed, since a new seed can fail the checks for a change that is not at fault. |
+| `sim/compaction` went from 250 seeds to 60 (`13f9de01`). | **Looser,** as a smaller sample. Each seed is judged as before. | It stays, for the time that the checks take. The 250 had stood for five minutes. |
+
+The bound on snapshots in the simulation, the cases of a killed writer's offset, the sabotage's search and the mix `backups` [had been read](reviews.md) [already](#the-third-reading).
+
+### One mixed read
+
+In one run of seven, `changed-inputs-give-one-state` got 1,500,005 bytes of which some were from before an overwrite and some from after. The looser form would have failed too. That run was starved, and took 98 s where the others took 53.
+The manual allows that beside a write on the reader's own node, which makes a third of the case's changes. From another node it would be a bug, and **the case did not say which had written.** It now does.
+About 1,000 more changes from both nodes, with faster readers and half of them beside six busy loops, gave no mixed read. So the cause is not known, and it is among the known issues.
+
+### Cases that were outside the checks
+
+| Case | Runs that held | Its time, s | Verdict |
+|---|---|---|---|
+| `death-of-a-read-only-mapper-fails-no-fsync` | 10 of 11 | 13 | It stays out. It gave its false `EIO` again, which the known issues describe. |
+| `rolled-back-set-loses-nothing` | 1 of 1 | 97 | It stays out, as too long. |
+| `disks-mounted-over-the-data-are-not-believed`, `hidden-read-into-a-map-is-kept-or-fails-its-sync`, `full-quota-refuses-write-and-loses-nothing`, `killed-unsynced-unseen-write-is-whole` | 21 of 21 each | 7 to 11 | They stay out. [The reasons](#cases-that-left-the-checks-lists) are true of the scripts, and the list admits no such case. |
+| `leased-names-go-at-once`, `disk-cache-outlasts-its-mount` | 1 of 1, and 3 of 3 | 18 and 22 | The same. |
+| The three that left `cases/emulated` | Not run | About 60 each | They stay out. Two still run on the machine's own kernel. |
+
+### Changes since `b081fdbd`
+
+With the tables above, this names every existing test and case that has changed. The other test files that differ have only gained tests or rows.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestTheLogIsNotCutBeyondWhatTheStateHasFlushed` | It got a small disk in `9d0d1f63`, as above. | **It had become empty.** Without the flush that it guards it failed at `b081fdbd`, and passed now, since its log was never cut. It has two partitions and more bytes, and demands a cut. It fails 3 of 3 without the flush, and passes 300 of 300 with it. |
+| `TestASnapshotHoldsUpNoChange`, once `TestASnapshotOfSomeKeysHoldsUpNoChangeToOthers` | It lost its control, as above. | It has one again: a reader that claims every key must make changes run again. |
+| The guard's `TestPagesBeyondLockedOnesAreDropped`, `TestAMountIsKilledOnlyIfNoNoticeIsLeftAndItStillDoesNotRun`, `TestAMountIsKilledForOneLockedPageOnlyIfThatIsExposedAndItsTimeIsUp` and `TestARangeIsCutUnlessTheMountHasEndedOrItsKillWouldComeInTime` | They went with the old sweeper. `TestOnlyWhatIsDueIsTakenAndOnlyAnEarlierTimeWakesTheGuard` came to allow a second, and `TestRowsThatHaveBeenTakenAreUsedAgain` follows the new fake kernel. | The gaps named above are closed by `TestPagesAreTakenAtTheirTimeAndNoSooner` and `TestARangeIsCutUnlessTheMountHasEnded`, which each failed with its rule taken out. `TestOnlyADelegationThatLastsPutsOffTheGuard` has the times that the mount gives, but not those of a held mount. |
+| `TestWriteBacksAreAnsweredOnlyAtTheLastCallOfASilentMount`, which is new | Since `8d7a654f` the guard of a silent mount may read the queue before the last call. | **Looser** in that, as the new rule is. It demands instead that nothing is answered before then. |
+| `rwf-sync-is-durable`, `synced-filesystem-keeps-long-calls`, `unfound-write.c`, `write-cut-by-exit.c`, `TestAWriteIsWhollyVisibleOrAbsent`, `syncedWritesArePublished`, and `fullPart` in `mount/saved_test.go` | A full part fell from 1,044,481 bytes to 1,040,385, and from 256 buffers to 255 (`74a71746`). | As strict. Each aims at a call that ends just at a full part, and the old size would now miss that. The manual's bound fell by that page too, and the changelog says so. |
+| `sim/sickness`, which is new | It ran seeds 1 to 16 in the checks, until `0bd0160f` took it out for its failures. `9d0d1f63` then cut the step to 9 seeds, since those draw no lossy link. | **That was a choice of seeds that pass,** and was not recorded. `7b775ba6` removed the limit, so `make sim/sickness` runs 250. [The bug](bugs/store/open-a-lossy-leader-is-slow-to-give-way.md) is open. |
+| `partitionsLedApart`, in `TestRenameAcrossPartitionsIsAtomicWhenALeaderDiesAtAnyStep` | The checks failed at `1fadb025`, with both names there. During a hand-over it had compared the control partition with itself, so the test renamed a name onto itself. That came twice in 6,600 trials. It now skips that partition (`8818a33a`). | As strict. The test was wrong, and no assertion, delay or load has changed. |
+| `client/delegation/holder_test.go`, `vfs/transcripts_test.go`, `diskcache/cache_test.go` | New signatures. The fake kernel has lost the mount's own sweep, and records what the guard is told. | As strict. |
+| `TestAClaimOnWhatIsOnlyReadHoldsUpNoOtherReader`, `TestChangesThatHaveMetALockGoOnTogether`, `TestReplicasAreMovedApartOnlyWhereThatHelps`, `TestReplicasAndLeadsStayEvenAsServersComeAndGo`, `TestARosterWithTooFewServersIsRefused`, `TestFixedSetsStayWholeAsServersComeAndGo`, `TestLeaderWithAShorterLeaseWaitsOutTheWindowThatWasGiven` | New signatures. | As strict. |
+| `sim/cluster_test.go`, `sim/schedule_test.go`, `judgeDiff` in the simulation, `noise` in `arena/farm_test.go`, `cases/programs/routes.h` | Two functions moved, a flag's help grew, a diff comes path by path, random bytes are made faster, and a ring's entry can be chosen. | As strict. |
+| `aborted-mount-maps-no-old-input`, `one-sendfile-sees-one-state` | They moved from `cases/impossible` to `cases/quick`. The first list has `one-sendfile-sees-one-state-beside-another` instead. | Stricter. |
+| `input-stays-in-the-page-cache` | Unchanged, and now [expected to fail](bugs/reads/open-a-new-input-asks-for-its-attributes.md). It was never in the checks. | It fails at `b081fdbd` too. |
+| `older-fsck-leaves-no-trash-half-off` | As above. | As strict. After the refusal it demands that `status` still asks for a repair, and judges the same outcome. |
+| `TestSmallMovesWithinAFullQuotaLetNoCallIn` | As above. | It must follow the threshold, or it would test a large move. |
+| `lmdb-mutex-passes-on-only-from-the-dead`, `lmdb-waiter-hears-of-lost-stores`, three files `mutexes_test.go` and `proc/monitor_test.go` | They came and went with changes that were taken out (`a47d00b5`, `a1b5bdd2`). | No code is left for them to test. |
+| `crossed-long-writes-do-not-stall`, which is new | With `WAY=append` it skipped 4,096 bytes, though its set-up had appended one more. | The test was wrong. It judges the same records. |
+| `finished-copy-outlasts-an-execve`, `TestWritesBeyondAMountsMemoryWaitInPipesAndCanBeKilled`, which are new | The first can run one of its ways alone, and the second shares a function. | As strict. |
+
+The testers' scripts for the known bugs of `b081fdbd` are in `cases/` as they were written, but for comments, `cached-inputs-fit-the-servers-memory` and `many-quotas-let-servers-come-to-rest`.
