@@ -20,7 +20,7 @@ func (fs *filesystem) end() (err error) {
 		fs.client.NoteReturnedCalls()
 		fs.device.EndSyncs()
 	}
-	fs.device.Close()
+	fs.sever()
 	return errors.Join(err, fs.dropLastPages())
 }
 

@@ -75,7 +75,7 @@ func (c *cachedRead) Mend(ctx context.Context) error {
 		if err == nil && c.returned() { // it has been killed
 			return nil
 		}
-		if err = cmp.Or(err, c.fs.reach(read.Targets(offset, buffer[:n]), c.thread.Fill)); err != nil {
+		if err = cmp.Or(err, asUnavailable(c.fs.fill(c.thread, read.Targets(offset, buffer[:n])))); err != nil {
 			return err
 		}
 	}

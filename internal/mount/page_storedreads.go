@@ -78,20 +78,36 @@ func (fs *filesystem) endStoredPart(r *request, part readPart, into []byte, n in
 
 // store takes care only where the memory may be a map, whose pages can be dropped meanwhile (page_targets.go).
 func (fs *filesystem) store(r *request, targets []proc.Target) error {
-	if fs.mayHaveStorableMaps() && !r.thread().ArePrivate(targets) {
-		return fs.reach(targets, r.thread().Fill)
-	}
-	return asUnavailable(r.thread().Put(targets))
+	return r.awaitMemory(func() error {
+		if mapped, err := fs.mayBeMapped(r, targets); err != nil {
+			return err
+		} else if mapped {
+			return fs.fill(r.thread(), targets)
+		}
+		return fs.whileCallersWait(targets, r.thread().Put)
+	})
 }
 
 // fetchStored fills as much of into as has been stored from the offset on.
 func (fs *filesystem) fetchStored(r *request, s *storedRead, offset uint64, into []byte) (int, error) {
 	into = into[:min(uint64(len(into)), max(s.end, offset)-offset)]
 	targets := s.Targets(offset, into)
-	if fs.mayHaveStorableMaps() && !r.thread().ArePrivate(targets) {
-		return len(into), fs.reach(targets, r.thread().Fetch)
+	return len(into), r.awaitMemory(func() error {
+		if mapped, err := fs.mayBeMapped(r, targets); err != nil {
+			return err
+		} else if mapped {
+			return fs.device.AsOutsider(func() error { return forEach(targets, r.thread().Fetch) }) // see fill
+		}
+		return r.thread().Get(targets)
+	})
+}
+
+func (fs *filesystem) mayBeMapped(r *request, targets []proc.Target) (bool, error) {
+	if !fs.mayHaveStorableMaps() || len(targets) == 0 {
+		return false, nil
 	}
-	return len(into), asUnavailable(r.thread().Get(targets))
+	private, err := r.thread().ArePrivate(targets)
+	return !private, err
 }
 
 func asUnavailable(err error) error {

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"os"
 	"path/filepath"
@@ -219,4 +220,32 @@ func TestARestartLeavesNoPathOfAnInnerMountBare(t *testing.T) {
 	}
 	put(t, scratch, "next", nil)
 	c.Stop("mount1")
+}
+
+// The mount stores a long read in its caller's memory, and outlives its connection while it has bytes to publish.
+func TestAStoppedMountStoresNoMoreOfARead(t *testing.T) {
+	const length, storedAt = 48 << 20, 2 << 20
+	c := smallCluster(t)
+	c.Stop("mount1")
+	process := supervise(t, c)
+	put(t, c.Mount(2), "cache", bytes.Repeat([]byte("c"), length))
+	cache, frame := open(t, c.Mount(1), "cache", os.O_RDONLY), open(t, c.Mount(1), "frame", os.O_WRONLY|os.O_CREATE)
+	memory, err := unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	must(t, err)
+	defer unix.Munmap(memory)
+	var reading sync.WaitGroup
+	reading.Go(func() { _, _ = cache.Read(memory) }) // which the stop may cut short
+	clustertest.Eventually(t, "the read is being stored", func() bool { return memory[storedAt] != 0 })
+	write(t, frame, []byte("unpublished"))
+	c.Pause("block1")
+	resume := sync.OnceFunc(func() { c.Resume("block1") })
+	defer resume()
+	process.Signal(syscall.SIGTERM)
+	reading.Wait()
+	must(t, unix.Madvise(memory, unix.MADV_DONTNEED))
+	resume()
+	<-process.Ended()
+	if n := bytes.Count(memory, []byte("c")); n > 0 {
+		t.Errorf("%d bytes were stored after the read had returned", n)
+	}
 }

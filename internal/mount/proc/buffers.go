@@ -153,7 +153,10 @@ func (table mapTable) having(text string, chosen func(_ File, permissions string
 func (t Thread) MappedTargets(call Call, inode, offset uint64, data []byte, chosen func(device uint64) bool) (mapped []Target, _ error) {
 	call, word := call.asRead()
 	buffers, err := t.buffersOf(call, word)
-	if buffers == nil || t.arePrivate(buffers) {
+	if buffers == nil {
+		return nil, err
+	}
+	if private, _ := t.arePrivate(buffers); private { // a lock shows again in the look at its maps
 		return nil, err
 	}
 	start, seen := t.readsFrom(call, inode)
@@ -184,8 +187,8 @@ func (t Thread) HasRings() Answer {
 
 var errNotKept = errors.New("a memory map did not keep the bytes that were read into it")
 
-// ArePrivate reports whether the targets are seen to lie in no shared map.
-func (t Thread) ArePrivate(targets []Target) bool {
+// ArePrivate reports whether the targets are seen to lie in no shared map. It may give ErrLocked, as may Fetch and Fill.
+func (t Thread) ArePrivate(targets []Target) (bool, error) {
 	buffers := make([]struct{ Address, Length uint64 }, len(targets))
 	for i, target := range targets {
 		buffers[i].Address, buffers[i].Length = target.Address, uint64(len(target.Data))
@@ -217,12 +220,7 @@ func (t Thread) transfer(targets []Target, move func(int, []unix.Iovec, []unix.R
 }
 
 // Fetch replaces the target's bytes with those that the thread's memory has there. That may fault pages in.
-func (t Thread) Fetch(target Target) error {
-	if !t.readMemory(target.Address, target.Data) {
-		return unix.EFAULT
-	}
-	return nil
-}
+func (t Thread) Fetch(target Target) error { return t.fetch(target.Address, target.Data) }
 
 // Fill stores the bytes in the thread's memory, until they are seen to be there. That may fault pages in.
 func (t Thread) Fill(target Target) error {
@@ -237,7 +235,10 @@ func (t Thread) Fill(target Target) error {
 			if err != nil || tries == maxTries {
 				return errors.Join(errNotKept, err)
 			}
-			kept = t.readMemory(address, seen[:len(step)]) && bytes.Equal(seen[:len(step)], step)
+			if err = t.fetch(address, seen[:len(step)]); errors.Is(err, ErrLocked) {
+				return err
+			}
+			kept = err == nil && bytes.Equal(seen[:len(step)], step)
 		}
 		address += uint64(len(step))
 	}

@@ -162,8 +162,8 @@ func (t Thread) sharedMaps(only uint64) (maps []sharedMap, known bool) {
 }
 
 // arePrivate reports whether the buffers are seen to lie outside of shared maps. Its cost does not grow with the number of maps.
-func (t Thread) arePrivate(buffers []struct{ Address, Length uint64 }) bool {
-	private, _ := unlessLocked(t, func() bool {
+func (t Thread) arePrivate(buffers []struct{ Address, Length uint64 }) (bool, error) {
+	return unlessLocked(t, func() bool {
 		fd, err := t.openMaps()
 		if err != nil {
 			return false
@@ -180,5 +180,4 @@ func (t Thread) arePrivate(buffers []struct{ Address, Length uint64 }) bool {
 		}
 		return true
 	})
-	return private
 }

@@ -40,6 +40,8 @@
 - [Each input's recall searched the whole machine](bug-each-inputs-recall-searched-the-machine.md)
 - [Reads of a snapshot lacked the live tree's rules](bug-snapshots-lacked-the-live-trees-rules.md)
 - [A long read beside a truncation had a length that the file never had](bug-a-long-read-beside-a-truncation-was-short.md)
+- [A stopped mount went on storing a read that had returned](bug-a-stopped-mount-stored-into-a-returned-read.md)
+- [A long read failed while another thread waited in mmap](bug-a-long-read-failed-beside-an-mmap.md)
 
 ## Attempts that failed
 
