@@ -88,7 +88,7 @@ func TestWritesBeyondAMountsMemoryWaitInPipesAndCanBeKilled(t *testing.T) {
 }
 
 // The first mount's room fills with writes that wait for the third's delegations. If its own recalls waited for room, two such mounts would wait for each other.
-func TestARecallWaitsForNoRoom(t *testing.T) {
+func TestARecallAndAShortWriteWaitForNoLongOnes(t *testing.T) {
 	const writers, waiting = 80, 8
 	t.Parallel()
 	c := smallCluster(t, "--mounts", "3")
@@ -109,6 +109,7 @@ func TestARecallWaitsForNoRoom(t *testing.T) {
 	put(t, c.Mount(1), "wanted", []byte("a"))
 	there, here := open(t, c.Mount(2), "wanted", os.O_RDWR), open(t, c.Mount(1), "wanted", os.O_RDWR)
 	must(t, load(here))
+	bystander := open(t, c.Mount(1), "log", os.O_WRONLY|os.O_CREATE)
 
 	record, idle := randomBytes(1_000_000), pipesOf(c, "mount1")
 	var calls sync.WaitGroup
@@ -127,7 +128,9 @@ func TestARecallWaitsForNoRoom(t *testing.T) {
 	clustertest.Eventually(t, "writes wait in pipes", func() bool { return pipesOf(c, "mount1") > idle+waiting })
 	begin(t, &calls, unix.SYS_WRITE, func() { save(here) })
 	must(t, load(there))
+	write(t, bystander, record[:64<<10])
+	must(t, bystander.Sync())
 	if n := ended.Load(); n > waiting {
-		t.Errorf("the recall ended only after %d writes of other files", n)
+		t.Errorf("the recall and a short write ended only after %d writes of other files", n)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	spareBytes = 4 * largeBytes
 	// Once fewWrites are in hand, a short one is copied out of its large buffer.
 	fewWrites = 4
+	// Short requests have one part in shortShare on top of the budget.
+	shortShare = 8
 )
 
 // GivenUp is the channel of interrupts of a request whose Patience has ended already.
@@ -29,11 +31,22 @@ var ErrUrged = errors.New("a recall waits for the request")
 // A Patience returns a context that ends if the request's caller is not to wait any longer, and a function to call after the wait.
 type Patience func(interrupted <-chan struct{}, h *fuse.InHeader, writes bool) (context.Context, func())
 
+// A room is a budget. Short requests that find it full have a smaller one to themselves, so that they do not queue behind long ones, which may be waiting for anything.
+type room struct {
+	*semaphore.Weighted
+	short *semaphore.Weighted
+}
+
+func newRoom(bytes int64) room {
+	return room{semaphore.NewWeighted(bytes), semaphore.NewWeighted(bytes / shortShare)}
+}
+
 type rooms struct {
-	reads, writes, spare *semaphore.Weighted
-	patience             Patience
-	writesInHand         atomic.Int32
-	counters             atomic.Int32 // see CountPages
+	reads, writes room
+	spare         *semaphore.Weighted
+	patience      Patience
+	writesInHand  atomic.Int32
+	counters      atomic.Int32 // see CountPages
 	// reserved says that the reader of the device has room for whatever comes next. It and pipe are that goroutine's own.
 	reserved bool
 	pipe     *pipe
@@ -42,7 +55,7 @@ type rooms struct {
 // Bound gives direct reads that many bytes, and writes as many again. It must come between StartGuard and Serve.
 func (d *Device) Bound(bytes int64, patience Patience) {
 	if bytes = max(bytes, spareBytes); !d.logs { // go-fuse would have to know of a request while it waits
-		d.rooms = &rooms{reads: semaphore.NewWeighted(bytes), writes: semaphore.NewWeighted(bytes), spare: semaphore.NewWeighted(spareBytes), patience: patience}
+		d.rooms = &rooms{reads: newRoom(bytes), writes: newRoom(bytes), spare: semaphore.NewWeighted(spareBytes), patience: patience}
 	}
 }
 
@@ -95,7 +108,7 @@ func (d *Device) next(buffer *large) (r request, err error) {
 	if rs.writesInHand.Add(1) > fewWrites {
 		r = r.keptIfOver(largeBytes / 2)
 	}
-	r.claim, rs.reserved = claim{rs.writes, int64(cap(r.frame))}, false
+	r.claim, rs.reserved = claim{rs.writes.Weighted, int64(cap(r.frame))}, false
 	rs.writes.Release(largeBytes - r.claim.bytes)
 	return r, nil
 }
@@ -109,11 +122,15 @@ func (r request) keptIfOver(bytes int) request {
 }
 
 // enter waits for room.
-func (rs *rooms) enter(r *request, room *semaphore.Weighted, bytes int) claim {
+func (rs *rooms) enter(r *request, in room, bytes int) claim {
+	room := in.Weighted
 	if room.TryAcquire(int64(bytes)) {
 		return claim{room, int64(bytes)}
 	}
-	ctx, done := rs.patience(r.interrupted, r.header(), room == rs.writes)
+	if bytes <= mediumBytes {
+		room = in.short
+	}
+	ctx, done := rs.patience(r.interrupted, r.header(), in == rs.writes)
 	defer done()
 	if room.Acquire(ctx, int64(bytes)) != nil {
 		if context.Cause(ctx) == ErrUrged {

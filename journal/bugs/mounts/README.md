@@ -32,6 +32,7 @@
 - [A task that waited in `mmap` took the mount's threads without bound](bug-locked-memory-took-threads-without-bound.md)
 - [The units gave up on a server whose address or disk came late](the-units-gave-up-on-a-late-address-or-disk.md)
 - [Many callers, or one diff, took a mount far beyond its memory](bug-many-callers-took-a-mount-beyond-its-memory.md)
+- [Short reads and writes queued behind long ones](bug-short-calls-queued-behind-long-ones.md)
 
 ## Attempts that failed
 

@@ -10,7 +10,7 @@
 
 The other way was to hold no room while waiting for a delegation. The bytes are in hand by then, so that would have left any number of them in memory. And a write also waits for other nodes through its publication, and through the buffers of other files.
 
-**Test.** `TestARecallWaitsForNoRoom` fills a mount's room with writes that wait for a paused node, and then recalls a file whose write waits for that room. A test that only raced 400 writers passed without the fix, and was dropped. No test in CI covers the wait for the end of a call.
+**Test.** `TestARecallAndAShortWriteWaitForNoLongOnes` fills a mount's room with writes that wait for a paused node, and then recalls a file whose write waits for that room. A test that only raced 400 writers passed without the fix, and was dropped. No test in CI covers the wait for the end of a call.
 
 **Cost.** Each file whose recall waits can take a megabyte beyond the bound.
 
