@@ -75,7 +75,7 @@ type BlockServer struct {
 	Tally, TallyBoot, FormerTally uint64
 	// MountRoot is the directory of that disk which showed at MountPoint, if that is known.
 	MountRoot string
-	// File tells the file that Disk was in from a copy of that file.
+	// File tells the file which held that disk from a copy of that file.
 	File uint64
 	// ChangedFrom is a token. Tally counts every write under a lesser one.
 	ChangedFrom paddock.Token

@@ -101,12 +101,13 @@ func (t *term) storeState(ctx context.Context, request *SetStateRequest) error {
 				return err
 			}
 		}
-		if m := t.member(request.Name); request.State == schema.Active && m.up && record.StandIn && !m.isBare() {
+		m := t.member(request.Name)
+		if m.record = *record; request.State == schema.Active && m.up && record.StandIn && m.isSwapped() {
 			record.File = m.said.File // the operator vouches for a copy of its file
 		}
 		record.Owed = request.State == schema.Active && (record.Owed || record.State != schema.Active)
 		record.State, record.Orders = request.State, record.Orders+1
-		if record.State == schema.Abandoned && t.member(request.Name).up {
+		if record.State == schema.Abandoned && m.up {
 			record.State = schema.Removing // or one missed probe would give up what it has yet to hand over
 		}
 		schema.Put(tx, schema.BlockServerKey(request.Name), record)

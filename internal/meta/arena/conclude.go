@@ -58,8 +58,7 @@ func (p *pass) tidy(m member) error {
 		}
 		err = p.changeServer(m.name, func(s *schema.BlockServer) {
 			if now := p.member(m.name); now.said.Boot == m.said.Boot && s.Judged == m.said.Boot {
-				now.noteDisk(s) // while s has the former File
-				if now.record = *s; !now.isSwapped() {
+				if now.noteDisk(s); !s.StandIn {
 					s.File = now.said.File
 				}
 				s.Boot, s.Suspect = now.said.Boot, false

@@ -456,7 +456,8 @@ func (f *farm) startOn(identity uint64, disks map[string]*memdisk.Disk) {
 	time.Sleep(5 * time.Second)
 }
 
-func TestOriginalsThatReturnAfterEmptyOrOlderDisksAreNotDoubted(t *testing.T) {
+// afterWrongDisks runs a test once two servers, whose files have identity 1, have run on empty or older disks and been stopped.
+func afterWrongDisks(t *testing.T, test func(f *farm, m *mount, originals map[string]*memdisk.Disk)) {
 	for _, kind := range []string{"empty", "older"} {
 		t.Run(kind, func(t *testing.T) {
 			inFarm(t, 2, 2, func(f *farm) {
@@ -478,12 +479,38 @@ func TestOriginalsThatReturnAfterEmptyOrOlderDisksAreNotDoubted(t *testing.T) {
 				for name := range others {
 					f.kill(name)
 				}
+				f.await("both are down", func() bool { return !f.server("block1").Up && !f.server("block2").Up }) // or the fake would prove their disks
 				proofs.findLosses.Store(false)
-				f.startOn(1, originals)
-				f.awaitHealth()
+				test(f, m, originals)
 				time.Sleep(5 * time.Second)
 				m.fill(1)
 				f.checkEveryCopy()
+			})
+		})
+	}
+}
+
+func TestOriginalsThatReturnAfterEmptyOrOlderDisksAreNotDoubted(t *testing.T) {
+	afterWrongDisks(t, func(f *farm, _ *mount, originals map[string]*memdisk.Disk) {
+		f.startOn(1, originals)
+		f.awaitHealth()
+	})
+}
+
+func TestExactCopiesThatFollowEmptyOrOlderDisksTakeNoFile(t *testing.T) {
+	for _, end := range []string{"the originals return", "the operator accepts one"} {
+		t.Run(end, func(t *testing.T) {
+			afterWrongDisks(t, func(f *farm, m *mount, originals map[string]*memdisk.Disk) {
+				f.startOn(3, originals)
+				time.Sleep(2 * time.Minute)
+				if _, err := m.tryTake(); err == nil {
+					f.Fatal("an arena was lent on copies alone")
+				}
+				if end == "the originals return" {
+					f.restartOn(1, "block1", "block2")
+				} else {
+					f.expect(f.setState("block1", schema.Active), nil)
+				}
 			})
 		})
 	}

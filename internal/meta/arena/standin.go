@@ -42,13 +42,13 @@ func (m member) isOnOtherFile() bool { return m.record.File != 0 && m.said.File 
 // isSwapped reports whether a leader has seen a copy that lacks nothing take the place of the server's file.
 // The original may come back, so the copy is accepted only beside a server that is sure, or on the operator's word.
 func (m member) isSwapped() bool {
-	if !m.isOnOtherFile() || !m.sameDisk() {
+	if !m.isOnOtherFile() {
 		return false
 	}
 	if s := m.record; s.StandIn { // which goes on describing the original
 		return s.FormerDisk == m.said.Disk && s.FormerTally <= m.said.FirstTally && s.MountPoint == m.said.MountPoint && s.MountRoot == m.said.MountRoot
 	}
-	return m.swappedBoot == m.said.Boot
+	return m.sameDisk() && m.swappedBoot == m.said.Boot
 }
 
 // noteRun is given the description that the server's present one has replaced. A copy elsewhere has been moved on purpose.
@@ -64,8 +64,11 @@ func (m member) wentBack() bool {
 	return m.sameDisk() && m.said.Boot != m.record.TallyBoot && m.said.FirstTally < m.record.Tally
 }
 
-// hasDiskBack reports whether the server has started on the disk that another stood in for.
+// hasDiskBack reports whether the server has started on the disk that another stood in for, and not on a copy that would be doubted in its place.
 func (m member) hasDiskBack() bool {
+	if m.isSwapped() || m.isBareCopy() {
+		return false
+	}
 	mayBeTheStandIn := m.sameDisk() && m.record.Tally >= m.record.FormerTally && !m.wentBack()
 	return m.record.StandIn && m.said.Disk == m.record.FormerDisk && m.said.FirstTally >= m.record.FormerTally && !mayBeTheStandIn
 }
@@ -97,6 +100,7 @@ func (m member) noteDisk(s *schema.BlockServer) {
 	switch m.record = *s; {
 	case m.hasDiskBack():
 		s.FormerDisk, s.FormerTally, s.ReplacedAt, s.StandIn = 0, 0, 0, false
+		s.Suspect = s.Suspect || m.behind() // its copies may have yet to be judged
 	case m.standsIn() && !s.StandIn:
 		s.FormerDisk, s.FormerTally, s.ReplacedAt, s.StandIn = s.Disk, s.Tally, time.Now().Unix(), true
 	case m.standsIn() && !m.sameDisk():
@@ -233,10 +237,10 @@ func (p *pass) acceptDisk(m member) error {
 	if !m.awaitsAcceptance() || p.unproved[m.name] || p.missing {
 		return nil
 	}
-	if m.isOnOtherFile() && !slices.ContainsFunc(p.began, func(other member) bool { return other.available() && !other.standsIn() }) {
+	if m.isSwapped() && !slices.ContainsFunc(p.began, func(other member) bool { return other.available() && !other.standsIn() }) {
 		return nil
 	}
-	if slices.ContainsFunc(p.began, member.isOnOtherFile) {
+	if slices.ContainsFunc(p.began, member.isSwapped) {
 		p.wantRescan() // for those that have waited for this one
 	}
 	return p.changeServer(m.name, func(s *schema.BlockServer) {

@@ -1,6 +1,10 @@
 package arena
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/paddockfs/paddock/internal/fs/schema"
+)
 
 func TestABoundDirectoryIsBareUnlessItIsADiskOrAVolume(t *testing.T) {
 	for _, test := range []struct {
@@ -22,5 +26,17 @@ func TestABoundDirectoryIsBareUnlessItIsADiskOrAVolume(t *testing.T) {
 		if m.isBare() != test.isBare {
 			t.Errorf("%+v does not hold", test)
 		}
+	}
+}
+
+func TestACopyOnTheBareMountPointIsNotTheDiskComingBack(t *testing.T) {
+	var m member
+	m.record = schema.BlockServer{StandIn: true, Disk: 2, FormerDisk: 1, File: 10, MountPoint: "/disk"}
+	m.said.Disk, m.said.Path = 1, "/disk/data"
+	if m.said.File, m.said.MountPoint = 10, "/disk"; !m.hasDiskBack() {
+		t.Error("the original is doubted")
+	}
+	if m.said.File, m.said.MountPoint = 11, "/"; m.hasDiskBack() {
+		t.Error("the copy passes for the original")
 	}
 }

@@ -27,6 +27,7 @@
 - [A surplus copy was never drained](bug-a-surplus-copy-was-never-drained.md)
 - [Compaction moved kept room to where it was of no use](bug-compaction-moved-kept-room-to-one-server.md)
 - [Copies that were rotten in different places failed a read](bug-copies-that-were-rotten-apart-failed-a-read.md)
+- [Exact copies were accepted after empty disks](bug-exact-copies-after-empty-disks-were-accepted.md)
 - [Exact copies in the place of all disks took the only copies of new files](bug-exact-copies-in-place-took-the-only-copies.md)
 - [Many writers wasted the kept room of devices](bug-many-writers-wasted-the-kept-room-of-devices.md)
 - [One failing slice stopped the scrubber](bug-one-failing-slice-stopped-the-scrubber.md)
@@ -114,4 +115,3 @@
 ## Open
 
 - [A disk that is mounted over a server's data hides it](open-a-disk-mounted-over-the-data.md)
-- [Open: exact copies are accepted after empty disks](open-exact-copies-after-empty-disks-are-accepted.md)
