@@ -25,8 +25,8 @@ type Headroom struct {
 	Left      uint64
 	// CountThrough is the directory of the highest quota beside which a reservation is large, or zero.
 	CountThrough paddock.Inode
-	// IsTight says that reservations which are under way together might not all fit.
-	IsTight bool
+	// TightShare comes with it. Reservations of over this share of what is left take turns.
+	TightShare int64
 }
 
 // admit comes after the checks of permission, since a call that fails anyway should say why.

@@ -46,9 +46,6 @@ func (c *Call) reserve(n node, s schema.Span, cuts bool) error {
 	if err := c.Headroom.admit(next.Bytes - n.Reserved.Unwritten()); err != nil {
 		return err
 	}
-	if err := c.countReservation(n, next.Bytes-n.Reserved.Unwritten()); err != nil {
-		return err
-	}
 	p := n.id.Partition()
 	others := uint64(max(schema.ReservedBytes.Read(c.Tx, p)-int64(n.Reserved.Cost()), 0))
 	wanted := next.Cost() + cutBytes
@@ -57,6 +54,9 @@ func (c *Call) reserve(n node, s schema.Span, cuts bool) error {
 	}
 	if int64(others+wanted) > schema.KeptFor(p).Read(c.Tx, paddock.Control) {
 		return RoomError{others + wanted}
+	}
+	if err := c.countReservation(n, next.Bytes-n.Reserved.Unwritten()); err != nil {
+		return err
 	}
 	n.setReservation(c.Tx, next)
 	n.listIfNameless(c.Tx, c.Now)

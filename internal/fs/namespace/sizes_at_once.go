@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"slices"
 	"syscall"
 
 	"github.com/paddockfs/paddock"
@@ -48,7 +47,9 @@ func (c *Call) carryMove(n node, was schema.Charge) {
 }
 
 // countReservation has the bytes in the quotas' totals as the call commits.
-// If room is tight it compares those totals, so of two calls that would not fit together, the first spoils the other.
+//
+// The caller has compared its partition's ReservedBytes. So the totals that are read here lack one reservation of each other partition at most,
+// however many calls are under way. Only where so many might not fit are the totals compared, so that the first call spoils the others.
 func (c *Call) countReservation(n node, bytes uint64) error {
 	if c.Headroom.CountThrough == 0 || n.unlinked() {
 		return nil
@@ -58,10 +59,15 @@ func (c *Call) countReservation(n node, bytes uint64) error {
 		return nil
 	}
 	amount := schema.Usage{Bytes: int64(bytes)}
-	if c.Headroom.IsTight && slices.ContainsFunc(path, func(dir node) bool {
-		return dir.Quota != nil && dir.Quota.Bytes > 0 && amount.Bytes > int64(dir.Quota.Bytes)-max(schema.TotalKey(dir.Charged.Dir, dir.id).Get(c.Tx).Bytes, 0)
-	}) {
-		return syscall.EDQUOT
+	for _, dir := range path {
+		if dir.Quota == nil || dir.Quota.Bytes == 0 {
+			continue
+		}
+		total := schema.TotalKey(dir.Charged.Dir, dir.id).Bytes()
+		left := func(used []byte) int64 { return int64(dir.Quota.Bytes) - max(kv.Counter(used), 0) }
+		if amount.Bytes > left(kv.Peek(c.Tx, total))/c.Headroom.TightShare && amount.Bytes > left(c.Tx.Get(total)) {
+			return syscall.EDQUOT
+		}
 	}
 	handOver(c.Tx, n.id.Partition(), n.parent(), amount)
 	carryAlong(c.Tx, path, amount)

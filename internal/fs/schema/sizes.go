@@ -80,6 +80,9 @@ func (k UsageKey) Add(tx kv.Tx, u Usage) {
 	add(othersField, u.Others)
 }
 
+// Bytes is the key of that counter alone.
+func (k UsageKey) Bytes() kv.Key { return kv.Key(k) + bytesField }
+
 // Get reads the counters, and compares them.
 func (k UsageKey) Get(tx kv.Tx) Usage { return k.read(tx.Get) }
 

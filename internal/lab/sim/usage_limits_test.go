@@ -172,6 +172,45 @@ func TestReservationsThatComeTogetherShareWhatAQuotaHasLeft(t *testing.T) {
 	})
 }
 
+func TestManyReservationsNearALimitNeitherTakeTurnsNorPassIt(t *testing.T) {
+	const size = 1000
+	reserve := func(tasks int, room uint64) (took time.Duration, granted int64) {
+		shape := Usual()
+		shape.Partitions = 16
+		Run(t, shape, func(c *Cluster) {
+			c.mkdirs("show")
+			for i := range 64 {
+				c.mkdirs(fmt.Sprint("show/", i))
+			}
+			c.Must(c.Mounts[0].setQuota("show", schema.Quota{Bytes: room * size}))
+			c.awaitRenewals()
+			var count atomic.Int64
+			var working sync.WaitGroup
+			began := time.Now()
+			for i := range tasks {
+				working.Go(func() {
+					if err := c.tryAllocate(c.Mounts[i%2], fmt.Sprint("show/", i%64, "/", i), 0, 0, size); err == nil {
+						count.Add(1)
+					} else {
+						c.expectOverQuota("a reservation", err)
+					}
+				})
+			}
+			working.Wait()
+			took, granted = time.Since(began), count.Load()
+			c.CheckTotals(".")
+		})
+		return took, granted
+	}
+	far, _ := reserve(64, 3000)
+	if near, _ := reserve(64, 600); near > 4*far {
+		t.Errorf("the tasks took %v with room for 3,000 of their files, and %v with room for 600", far, near)
+	}
+	if _, granted := reserve(320, 280); granted != 280 {
+		t.Errorf("%d reservations were granted, where 280 fit", granted)
+	}
+}
+
 func TestALargeMoveNeverShowsInTheTotalOfItsQuota(t *testing.T) {
 	const deep = "show/a/b/c/d/e"
 	for name, move := range map[string]func(m *Mount, from, to string) error{

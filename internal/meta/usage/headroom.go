@@ -28,8 +28,8 @@ const (
 	// It takes 4,096 such reservations within the second or two that the totals trail by to use up what is left.
 	largeMoveShare        = 1 << 16
 	largeReservationShare = 1 << 12
-	// Large reservations take turns only from this share, so no more than so many do before the quota is full.
-	tightReservationShare = 1 << 10
+	// Large reservations take turns only from this share, or from one for each partition if that is less. So no more than so many do before the quota is full.
+	tightReservationShare = 1 << 8
 )
 
 // In each of these methods, home is the partition whose leader has the call.
@@ -200,8 +200,7 @@ func (k *Keeper) ForReservation(ctx context.Context, file paddock.Inode, wanted 
 	headroom := namespace.Headroom{IsLimited: least.Max > 0, Left: least.Left()}
 	for _, at := range quotas {
 		if limit := at.limits().Bytes; limit.Max > 0 && wanted > limit.Left()/largeReservationShare {
-			headroom.CountThrough = at.id
-			headroom.IsTight = headroom.IsTight || wanted > limit.Left()/tightReservationShare
+			headroom.CountThrough, headroom.TightShare = at.id, max(tightReservationShare, int64(k.Store.Partitions()))
 		}
 	}
 	return headroom

@@ -92,6 +92,7 @@
 - [A copy that failed after a fence did not fail its target](bug-a-copy-after-a-fence-failed-nothing.md)
 - [A ring's finished entry proved that a killed write was whole](bug-a-finished-entry-proved-a-torn-write.md)
 - [One task reserved all the disks within a quota of 100 MB](bug-reservations-passed-a-quota.md)
+- [Thousands of reservations near a limit gave `EIO`](bug-reservations-near-a-limit-gave-eio.md)
 - [A move within a quota opened it, or filled it](bug-a-move-opened-or-filled-a-quota.md)
 - [On Linux 6.1, a writer that read its file back passed a full quota](bug-a-writer-that-read-back-passed-a-quota.md)
 - [A ring's hint published a writev in parts, and a rename overtook a doubt](bug-a-hint-published-a-writev-in-parts.md)

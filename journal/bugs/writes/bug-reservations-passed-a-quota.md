@@ -11,9 +11,7 @@ Smaller ones are counted as writes are, so that a farm which reserves each frame
 
 A tester found two faults in the first version. Every such call compared the total, and 64 tasks that reserved 1 MiB each in 10 GB fell from 208 calls a second to 17. Without the comparison they still made only a third of their rate, probably because reservations take turns in each partition anyway, and the transaction is longer. So the threshold rose from a 16,384th. And a task that reserved and deleted in turn, eight levels down, got `EDQUOT` half of the time: the addition no longer cancelled with the delete at the leaf, and 250 ms did not carry the delete up. A reservation now waits the whole second that the manual gives.
 
-**What is left.** Over 1,024 calls that are under way at one instant can still share the same room, and so can over 4,096 smaller ones within a second or two.
-
-**Thousands of tasks may get `EIO`.** With the first version, 2,048 tasks that each reserved 1 MiB in a quota of 10 GB got it after two minutes. With the present thresholds, on three cores, that run had not ended when it was stopped after 200 s. In a quota of 10 TB the same tasks made 39 files a second, and waited up to 31 s. The cause was not traced. Calls that wait for their turn are probably refused as late, and begin again.
+**What is left.** Over 4,096 smaller calls within a second or two can still share the same room. The comparison [has since been put off to a 256th](bug-reservations-near-a-limit-gave-eio.md), since thousands of tasks got `EIO`.
 
 **Test.** `TestAReservationFindsTheRoomOfOneThatWasJustDeleted`, `TestSmallReservationsTakeNoTurns`, `freed-reservation-makes-room`, `TestReservationsThatComeTogetherShareWhatAQuotaHasLeft`, and `preallocating-job-meets-its-quota`.
 
