@@ -60,3 +60,20 @@ func TestTheMarginCountsOnlyServersThatHaveCaughtUpAndCanAttest(t *testing.T) {
 		}
 	}
 }
+
+func TestTheMarginCountsAWitnessOnlyWhileSomeServerHasARouteToIt(t *testing.T) {
+	metas, blocks := []string{"meta1", "meta2", "meta3"}, []string{"block1", "block2", "block3"}
+	for cutOff, want := range map[string]string{
+		"meta3":       "and metadata 1; it is safe to stop any one server\n",
+		"meta2 meta3": "and metadata 0; it is safe to stop any one server but meta1\n",
+	} {
+		s := surveyed(metas, blocks, nil, nil)
+		for _, name := range strings.Fields(cutOff) {
+			s.views[name].Detoured = blocks
+		}
+		var got strings.Builder
+		if s.marginWith(&arena.Margin{Failures: 1, SafeToStop: blocks}).describe(&got); !strings.HasSuffix(got.String(), want) {
+			t.Errorf("with %s on detours, status says %q", cutOff, got.String())
+		}
+	}
+}

@@ -129,6 +129,8 @@ func (c *Client) run(conn *connection) {
 	}
 	conn.link = newLink(c.ctx, socket)
 	if isDetour {
+		c.detours.isInUse.Store(true)
+		defer c.detours.isInUse.Store(false)
 		go c.endWhenDirect(conn.link)
 	}
 	if c.greet == nil {

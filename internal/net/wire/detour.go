@@ -45,9 +45,13 @@ type detours struct {
 	// found offers the connections of a round, until that ends. So a dial that is refused need not wait for them.
 	found   chan net.Conn
 	seeking atomic.Bool
+	isInUse atomic.Bool
 	// failingSince is when the first dial began since the direct route last worked, or nil.
 	failingSince atomic.Pointer[time.Time]
 }
+
+// IsOnDetour reports whether the present connection goes by way of another server.
+func (c *Client) IsOnDetour() bool { return c.detours != nil && c.detours.isInUse.Load() }
 
 // dial connects directly, unless a detour is found first.
 func (c *Client) dial() (_ net.Conn, isDetour bool, _ error) {

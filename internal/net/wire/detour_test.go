@@ -46,6 +46,9 @@ func (r *rig) withDetours(t *testing.T) (_ *detourer, route func() string) {
 	return d, func() string {
 		for deadline := time.Now().Add(6 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 			if reply, err := other.Call(t.Context(), pool.To("server"), &blob{}); err == nil {
+				if isDetour := string(reply.bytes) != "mount2"; pool.To("server").IsOnDetour() != isDetour {
+					t.Errorf("a call came from %s, and IsOnDetour says otherwise", reply.bytes)
+				}
 				return string(reply.bytes)
 			}
 		}

@@ -120,11 +120,15 @@ func (v Views) Margin(blocksUp []string) *Margin {
 	for _, addr := range blocksUp {
 		m.works[addr] = true
 	}
-	byMeta, byBlock := m.outlasted(m.has, func(addr string) bool { return v[addr] != nil }), m.outlasted(m.has, func(addr string) bool { return v[addr] == nil })
-	for _, voters := range m.voters {
-		for m.Failures > 0 && able(voters, byMeta, m.Failures)-m.Failures <= len(voters)/2 {
-			m.Failures--
+	isMeta := func(addr string) bool { return v[addr] != nil }
+	for ; m.Failures > 0; m.Failures-- {
+		byMeta := m.outlasted(m.has, isMeta, m.Failures)
+		if !slices.ContainsFunc(m.voters, func(voters []string) bool { return able(voters, byMeta, m.Failures)-m.Failures <= len(voters)/2 }) {
+			break
 		}
+	}
+	byBlock := m.outlasted(m.has, func(addr string) bool { return !isMeta(addr) }, 0)
+	for _, voters := range m.voters {
 		for m.BlockFailures > 0 && able(voters, byBlock, m.BlockFailures) <= len(voters)/2 {
 			m.BlockFailures--
 		}
@@ -158,12 +162,28 @@ func (v Views) voters() (lists [][]string) {
 
 func (m *Margin) has(addr string) bool { return m.works[addr] }
 
+// reachedBy narrows has to the witnesses that a server would still reach, with so many more metadata servers lost. A detour needs one that has a direct route.
+func (m *Margin) reachedBy(view *Status, has func(addr string) bool, metaLosses int) func(addr string) bool {
+	return func(witness string) bool {
+		if !slices.Contains(view.Detoured, witness) {
+			return has(witness)
+		}
+		vias := 0
+		for addr, via := range m.views {
+			if has(addr) && !slices.Contains(via.Detoured, witness) {
+				vias++
+			}
+		}
+		return has(witness) && vias > metaLosses
+	}
+}
+
 // outlasted returns, for each current server among those that it has, how many of its witnesses that may fail it can do without.
-func (m *Margin) outlasted(has, mayFail func(addr string) bool) map[string]int {
+func (m *Margin) outlasted(has, mayFail func(addr string) bool, metaLosses int) map[string]int {
 	losses := map[string]int{}
 	for name, addr := range m.current {
 		if has(addr) {
-			losses[name] = m.views[addr].Seats.Outlast(has, mayFail)
+			losses[name] = m.views[addr].Seats.Outlast(m.reachedBy(m.views[addr], has, metaLosses), mayFail)
 		}
 	}
 	return losses
@@ -185,11 +205,11 @@ func (m *Margin) Needs(addr string) bool {
 	remains := func(other string) bool { return other != addr && m.has(other) }
 	var affected []string
 	for other, view := range m.views {
-		if other == addr || view.Seats.Attest(m.has) && !view.Seats.Attest(remains) {
+		if other == addr || view.Seats.Attest(m.has) && !view.Seats.Attest(m.reachedBy(view, remains, 0)) {
 			affected = append(affected, view.MemberAt(other).Name)
 		}
 	}
-	mayJoin, without := m.views[addr] != nil && m.views.doubt(addr), m.outlasted(remains, func(string) bool { return false })
+	mayJoin, without := m.views[addr] != nil && m.views.doubt(addr), m.outlasted(remains, func(string) bool { return false }, 0)
 	return slices.ContainsFunc(m.voters, func(voters []string) bool {
 		spare := able(voters, without, 0) - (len(voters)/2 + 1)
 		if mayJoin && !slices.Contains(voters, m.views[addr].MemberAt(addr).Name) {

@@ -25,6 +25,8 @@ type Status struct {
 	SpareBytes int64
 	// Seats are this server's witnesses. One of level 1 gives neither these nor SpareBytes.
 	Seats *witness.Seats
+	// Detoured has the block servers among them that it reaches only by way of another metadata server.
+	Detoured []string
 
 	// These are not sent. Sizes has the bytes of each partition's largest replica, and the next two are as in roster.Room.
 	sizes        []int64
@@ -78,6 +80,7 @@ type PartitionStatus struct {
 func (n *node) status() *Status {
 	status, lacking := &Status{sizes: make([]int64, len(n.slots)), spareBytes: map[string]int64{}, slackBytes: map[string]int64{}, inLeaderless: map[string]bool{}}, map[roster.ServerID]bool{}
 	status.Seats, status.SpareBytes = n.presentSeats(), n.spareBytes.Load()
+	status.Detoured = slices.DeleteFunc(slices.Concat(status.Seats.Blocks, status.Seats.Spread), func(addr string) bool { return !n.Pool.To(addr).IsOnDetour() })
 	for i := range n.slots {
 		p := paddock.Partition(i)
 		last := n.lastKnown(p)

@@ -344,9 +344,9 @@ func (z *PartitionStatus) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Members"
-	o = append(o, 0x87, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
+	o = append(o, 0x88, 0xa7, 0x4d, 0x65, 0x6d, 0x62, 0x65, 0x72, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Members)))
 	for za0001 := range z.Members {
 		o, err = z.Members[za0001].MarshalMsg(o)
@@ -390,6 +390,12 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Seats")
 			return
 		}
+	}
+	// string "Detoured"
+	o = append(o, 0xa8, 0x44, 0x65, 0x74, 0x6f, 0x75, 0x72, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Detoured)))
+	for za0004 := range z.Detoured {
+		o = msgp.AppendString(o, z.Detoured[za0004])
 	}
 	return
 }
@@ -516,6 +522,29 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Detoured":
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Detoured")
+				return
+			}
+			if zb0005 > z5630a442limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Detoured) >= int(zb0005) {
+				z.Detoured = (z.Detoured)[:zb0005]
+			} else {
+				z.Detoured = make([]string, zb0005)
+			}
+			for za0004 := range z.Detoured {
+				z.Detoured[za0004], bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Detoured", za0004)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -547,6 +576,10 @@ func (z *Status) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Seats.Msgsize()
+	}
+	s += 9 + msgp.ArrayHeaderSize
+	for za0004 := range z.Detoured {
+		s += msgp.StringPrefixSize + len(z.Detoured[za0004])
 	}
 	return
 }

@@ -10,6 +10,7 @@
 - [An empty outsider vouched for an old disk by hearsay](bug-an-empty-outsider-vouched-by-hearsay.md)
 - [A late server made a majority for a leader that had gone back](bug-a-late-server-made-a-majority-for-a-leader-that-went-back.md)
 - [`safe_to_stop` forgot the witnesses](bug-safe-to-stop-forgot-the-witnesses.md)
+- [`safe_to_stop` counted witnesses that were beyond reach](bug-safe-to-stop-counted-witnesses-beyond-reach.md)
 - [Replicas were placed with no regard to room](bug-replicas-were-placed-with-no-regard-to-room.md)
 - [A late reply kept a server with a closed port in office](bug-a-late-reply-passed-for-an-open-port.md)
 - [A replica that was cut from its leader stayed behind for good](bug-a-replica-cut-from-its-leader-stayed-behind.md)

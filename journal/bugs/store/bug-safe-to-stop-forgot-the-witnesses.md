@@ -18,4 +18,4 @@ A server of level 1 names no seats, so it is taken to have the fewest that it co
 
 **Tests.** `TestTheMarginCountsOnlyServersThatHaveCaughtUpAndCanAttest`, `safe-to-stop-counts-the-witnesses`, and the simulation's mix `margins`, which stops whatever is called safe until nothing is.
 
-**Still open.** Another tester cut two servers of three from the block servers, and the third was called safe: `safe-to-stop-counts-only-witnesses-within-reach`. No fix has been tried. Each status would have to name the witnesses that its server reaches without a detour.
+Another tester [cut two servers of three from the block servers](bug-safe-to-stop-counted-witnesses-beyond-reach.md).
