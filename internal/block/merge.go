@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
@@ -26,11 +27,15 @@ func (s *server) merge(ctx context.Context, request *MergeRequest) (*MergeReply,
 		free = s.volume.freeBytes
 	}
 	var unreadable []Range
-	for _, addr := range request.Sources {
-		from := &source{peer: s.peers.To(addr), arena: request.Arena, version: request.Version, free: free}
+	// A source that is slow is put off, once, until the others have given what they can.
+	for i, turns := 0, slices.Clone(request.Sources); i < len(turns); i++ {
+		addr := turns[i]
+		from := &source{peer: s.peers.To(addr), arena: request.Arena, version: request.Version, free: free, mayBePutOff: i < len(request.Sources)-1}
 		for {
 			copied, err := s.mergeFrom(ctx, from)
-			if err != nil {
+			if err == errSlowSource {
+				turns = append(turns, addr)
+			} else if err != nil {
 				return nil, fmt.Errorf("arena %d from %s: %w", request.Arena, addr, err)
 			}
 			if copied == 0 {
@@ -60,7 +65,17 @@ type source struct {
 	// unreadable is not asked for again, so that a bad sector keeps back nothing but itself.
 	unreadable rangeSet
 	unburied   bool // as in the reply
+	// mayBePutOff says that another source has yet to be tried.
+	mayBePutOff bool
 }
+
+var errSlowSource = errors.New("the source is slow")
+
+// A fetch is slow once it has taken leastSlowFetch more than slowFetchFactor times what this server's rate allows. Several merges share a source's rate.
+const (
+	leastSlowFetch  = time.Second
+	slowFetchFactor = 8
+)
 
 // noteDead buries nothing. A source that was left out of a restore has discarded bytes that files own again, or holds another arena of the same number.
 func (s *server) noteDead(from *source, dead []Range) {
@@ -124,11 +139,21 @@ func (s *server) mergeFrom(ctx context.Context, from *source) (wantedBytes uint6
 }
 
 // pull fetches bytes from a peer, within the rates of both servers.
-func (s *server) pull(ctx context.Context, peer *wire.Client, wanted ArenaRanges) (*FetchReply, error) {
-	if err := s.receiving.WaitN(ctx, int(TotalLength(wanted.Ranges))); err != nil {
+func (s *server) pull(ctx context.Context, peer *wire.Client, wanted ArenaRanges, mayBePutOff bool) (*FetchReply, error) {
+	bytes := TotalLength(wanted.Ranges)
+	if err := s.receiving.WaitN(ctx, int(bytes)); err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if mayBePutOff {
+		atRate := time.Duration(float64(bytes) / float64(s.receiving.Limit()) * float64(time.Second))
+		defer time.AfterFunc(leastSlowFetch+slowFetchFactor*atRate, func() { cancel(errSlowSource) }).Stop()
+	}
 	fetched, err := Fetch.Call(ctx, peer, &FetchRequest{Arena: wanted.Arena, Ranges: wanted.Ranges, Paced: true})
+	if err != nil && context.Cause(ctx) == errSlowSource {
+		return nil, errSlowSource
+	}
 	if err == nil && !fetched.intact() {
 		return nil, fmt.Errorf("on the way here: %w", paddock.ErrCorrupt)
 	}
@@ -136,7 +161,7 @@ func (s *server) pull(ctx context.Context, peer *wire.Client, wanted ArenaRanges
 }
 
 func (s *server) copyFrom(ctx context.Context, from *source, wanted []Range) error {
-	fetched, err := s.pull(ctx, from.peer, ArenaRanges{from.arena, wanted})
+	fetched, err := s.pull(ctx, from.peer, ArenaRanges{from.arena, wanted}, from.mayBePutOff)
 	if err != nil {
 		return err
 	}

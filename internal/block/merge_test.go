@@ -181,3 +181,27 @@ func TestABadSectorKeepsBackNothingButItself(t *testing.T) {
 		r.expect(alone.mergeFrom(sick, 1, 1), nil)
 	})
 }
+
+func TestASlowSourceGivesOnlyWhatNoOtherHas(t *testing.T) {
+	inRack(t, func(r *rack) {
+		const readTime = 10 * time.Second
+		pieces := packed(9, MaxReadBytes)
+		slow, quick := r.twins(pieces[:8]...)
+		slow.write(1, 1, pieces[8])
+		slow.disk.SetReadTime(readTime)
+		defer slow.disk.SetReadTime(0)
+
+		began := time.Now()
+		alone := r.fresh("block3")
+		must(alone, Merge, MergeRequest{Arena: 1, Version: 1, Token: 1, Sources: []string{slow.name}})
+		alone.holds(1, pieces...)
+		fromSlow := time.Since(began)
+
+		began = time.Now()
+		helped := r.fresh("block4")
+		must(helped, Merge, MergeRequest{Arena: 1, Version: 1, Token: 1, Sources: []string{slow.name, quick.name}})
+		if helped.holds(1, pieces...); time.Since(began) > fromSlow/3 {
+			r.Errorf("the merge took %v, and %v from the slow source alone", time.Since(began), fromSlow)
+		}
+	})
+}

@@ -11,4 +11,4 @@ The source may be the one at fault, so an arena leaves only one such copy behind
 
 **Test.** `arena`: `TestARebuildGoesRoundAServerThatCannotReachItsSource`.
 
-**What is left.** The abandoned copy stays missed until its server can offer it. Until then the arena counts as at risk, and a drain of it does not end. A drain also still reads from its own server first, however slow that is.
+**What is left.** The abandoned copy stays missed until its server can offer it. Until then the arena counts as at risk, and a drain of it does not end.
