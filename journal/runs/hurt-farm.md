@@ -52,7 +52,7 @@ Threads then collect in that directory, its files are deleted late, and its list
 
 ### What the farm found
 
-None of these is mended.
+Only [what `status` said](../bugs/blocks/bug-status-blamed-servers-that-were-up.md) in the second and third is mended.
 
 1. **With a trash, background jobs starve at the farm's limit.** From 51 s on, `status` named the trash's expiry, with up to 3,700 items stuck for two minutes, then the totals, and then the schedule of snapshots. Each had run out of time, and no partition was down. Expiry caught up within 50 s of the load's end. Totals went on being late by 30 to 43 s under the next load, which had no trash of its own.
    A file also made 9.0 calls for attributes and 4.7 look-ups, against 0.9 and 0.8 without those settings, and 0.43 prepares against 0.10. **By reading, the short policy caused much of this.** Expiry rewrites a directory's record sixteen times in each period of its policy (`noteThinning`), and that recalls it from every mount. Our trash kept entries for 5 s, since the disks were small, so that was every 0.3 s. A policy of a day does it every 90 minutes. No run has checked that.

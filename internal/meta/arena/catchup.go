@@ -74,7 +74,7 @@ func (p *pass) mergeFromOthers(m member, id paddock.ArenaID, record *schema.Aren
 		if source := p.member(name); source.up {
 			sources = append(sources, source.record.Addr)
 		} else if !source.abandoned() {
-			unfinished = fmt.Errorf("%s cannot catch up while %s is down", m.name, name)
+			unfinished = fmt.Errorf("%s cannot catch up while %w", m.name, serverDown(name))
 		}
 	}
 	if unfinished != nil && len(sources) == 0 {

@@ -57,7 +57,7 @@ func (p *pass) offer(from member, id paddock.ArenaID, record *schema.Arena, proo
 	err := errors.Join(inParallel(without(record.Listed(), from.name), func(_ int, name string) error {
 		m := p.member(name)
 		if !m.up {
-			return fmt.Errorf("%s is down", name)
+			return serverDown(name)
 		}
 		return p.merge(m, &block.MergeRequest{Arena: id, Version: record.Version, Sources: []string{from.record.Addr}})
 	})...)

@@ -157,7 +157,9 @@ func (p *pass) noteOutcome(isSettled bool, err error) (hasMore bool, _ error) {
 	err = errors.Join(err, h.taskErr, h.choreErr)
 	h.taskErr, h.choreErr = nil, nil
 	for id := range h.running {
-		err = cmp.Or(err, h.failed[id.arena].err) // a step that takes long to fail is stuck while it is tried again
+		if last := h.failed[id.arena].err; !p.isOutdated(last) {
+			err = cmp.Or(err, last) // a step that takes long to fail is stuck while it is tried again
+		}
 	}
 	if h.heldUp = ""; err != nil && p.ctx.Err() == nil {
 		h.heldUp, _, _ = strings.Cut(err.Error(), "\n")
@@ -170,6 +172,17 @@ func (p *pass) noteOutcome(isSettled bool, err error) (hasMore bool, _ error) {
 	}
 	h.lastPlanned, h.lastLeft = len(p.tasks), h.pending
 	return len(p.tasks) > 0 || h.rescan, err
+}
+
+// serverDown is the error of a step that needs the named server.
+type serverDown string
+
+func (name serverDown) Error() string { return string(name) + " is down" }
+
+// isOutdated reports whether the error blames a server that has since come back. The caller holds the lock.
+func (t *term) isOutdated(err error) bool {
+	name, blames := errors.AsType[serverDown](err)
+	return blames && t.members[string(name)] != nil && t.members[string(name)].up
 }
 
 func (t *term) newPass(routine bool) *pass {

@@ -164,7 +164,7 @@ func (p *pass) unlist(old member, id paddock.ArenaID, record *schema.Arena) erro
 
 func (p *pass) fill(joining member, leaving string, id paddock.ArenaID, record *schema.Arena) error {
 	if !joining.up {
-		return fmt.Errorf("%s is down", joining.name)
+		return serverDown(joining.name)
 	}
 	sources, err := p.sources(without(record.Listed(), joining.name), leaving)
 	if err != nil {
@@ -186,7 +186,7 @@ func (p *pass) sources(copies []string, leaving string) (addrs []string, err err
 		case m.up:
 			addrs, vouched = append(addrs, m.record.Addr), vouched || m.sameDisk()
 		case !m.lost():
-			return nil, fmt.Errorf("%s is down", name)
+			return nil, serverDown(name)
 		case !m.abandoned():
 			err = cmp.Or(err, fmt.Errorf("%s is lost, and no other server is known to have the arena", name))
 		}

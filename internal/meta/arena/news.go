@@ -139,7 +139,7 @@ func (p *pass) mayHaveChanged(m member, arenas []stored) ([]stored, error) {
 
 func (p *pass) digests(m member, ids []paddock.ArenaID) (map[paddock.ArenaID]uint64, error) {
 	if !m.up {
-		return nil, fmt.Errorf("%s is down", m.name)
+		return nil, serverDown(m.name)
 	}
 	reply, err := ask(p.ctx, p.client(m), block.Digest, &block.Arenas{IDs: ids})
 	if err != nil {

@@ -77,7 +77,7 @@ func (p *pass) prove(id paddock.ArenaID, record *schema.Arena, proof Proof, merg
 			names, proof.Listed = append(names, name), append(proof.Listed, m.record.Addr)
 			proof.Undisturbed = proof.Undisturbed && m.firstToken != 0 && m.firstToken <= record.Token
 		} else if !m.abandoned() {
-			return fmt.Errorf("%s is down", name)
+			return serverDown(name)
 		}
 	}
 	if len(names) == 0 {

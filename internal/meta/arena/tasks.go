@@ -284,7 +284,7 @@ func (p *pass) perform(id paddock.ArenaID, record *schema.Arena, next step) erro
 	case takeOffer:
 		return p.takeOffer(m, id, record)
 	case awaitReturn:
-		return fmt.Errorf("%s is down", m.name)
+		return serverDown(m.name)
 	case awaitDisks:
 		return p.awaitDisks(m, id, record)
 	case doWithout:

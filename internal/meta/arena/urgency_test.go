@@ -283,3 +283,18 @@ func TestArenasAtRiskAreCountedDuringADrain(t *testing.T) {
 		f.within(grace/2, "they are counted no more", func() bool { return f.status().AtRiskArenas == 0 })
 	})
 }
+
+func TestAServerThatIsBackIsNotSaidToBeDownWhileItsProofLasts(t *testing.T) {
+	inFarm(t, 2, 2, func(f *farm) {
+		ids := f.storeOn(1, 1, "block1", "block2")
+		f.proveWith(&fakeProofs{long: ids})
+		disk := f.kill("block2")
+		f.replaceDisk("block1", diskBytes)
+		f.await("block2 is blamed", func() bool { return strings.Contains(f.status().HeldUp, "block2 is down") })
+		f.start("block2", disk)
+		time.Sleep(time.Minute)
+		if s := f.status(); s.HeldUp != "" || f.areWhole(ids...)() {
+			f.Errorf("during the proof, the status is %+v", s)
+		}
+	})
+}

@@ -113,8 +113,13 @@ func (c *recounter) noteExcess(id paddock.ArenaID, excess int64) (recount int) {
 // listUsed fails unless the extents bear out the partition's reverse map of the arena.
 func (r *reclaimer) listUsed(ctx context.Context, request *usedRequest) (*block.ArenaRanges, error) {
 	p, id := request.Partition, request.Arena
+	// Both waits can take minutes. They go on without this call, which says so before its caller gives up.
+	waiting, cancel := context.WithTimeout(ctx, sweepPatience/3)
+	defer cancel()
 	// A replica that has lost a file's rows would deny the file in both maps.
-	if err := r.store.Agreed(ctx, p); err != nil {
+	if err := r.store.Agreed(waiting, p); err != nil && waiting.Err() != nil {
+		return nil, fmt.Errorf("partition %d is still comparing its replicas, as it does after each election: %w", p, paddock.ErrBusy)
+	} else if err != nil {
 		return nil, err
 	}
 	for {
@@ -138,8 +143,8 @@ func (r *reclaimer) listUsed(ctx context.Context, request *usedRequest) (*block.
 		c.ask(ended)
 		select {
 		case <-ended:
-		case <-ctx.Done():
-			return nil, paddock.Interrupted(ctx)
+		case <-waiting.Done():
+			return nil, fmt.Errorf("partition %d is still recounting its extents: %w", p, paddock.ErrBusy)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package reclaim
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/kv"
 	"github.com/paddockfs/paddock/internal/net/route"
+	"github.com/paddockfs/paddock/internal/net/wire"
 	"github.com/paddockfs/paddock/internal/store"
 )
 
@@ -52,7 +54,7 @@ func (r *reclaimer) confirmUnused(ctx context.Context, id paddock.ArenaID, range
 	group.SetLimit(partitionsAtOnce)
 	for p := range paddock.Partition(r.store.Partitions()) {
 		group.Go(func() error {
-			used, err := route.Call(ctx, r.store.Router(), p, listUsed, &usedRequest{Partition: p, Arena: id})
+			used, err := askUsed(ctx, r.store.Router(), p, id)
 			if err != nil {
 				return err
 			}
@@ -63,6 +65,21 @@ func (r *reclaimer) confirmUnused(ctx context.Context, id paddock.ArenaID, range
 		})
 	}
 	return group.Wait()
+}
+
+// askUsed fails with the partition's own excuse, if that has answered and was not ready in time.
+func askUsed(ctx context.Context, router *route.Router, p paddock.Partition, id paddock.ArenaID) (used *block.ArenaRanges, err error) {
+	var excuse error
+	err = router.Do(ctx, p, func(ctx context.Context, leader *wire.Client) (err error) {
+		if used, err = listUsed.Call(ctx, leader, &usedRequest{Partition: p, Arena: id}); errors.Is(err, paddock.ErrBusy) {
+			excuse = err
+		}
+		return err
+	})
+	if excuse != nil && paddock.Transient(err) {
+		return nil, excuse
+	}
+	return used, err
 }
 
 // confirmSeal fails if the seal has passed the start of the tenure that is under way, whose writer may yet publish there.

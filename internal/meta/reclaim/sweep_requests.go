@@ -129,7 +129,7 @@ func (s *sweeper) run(term context.Context, k kv.Key, isForAll bool) {
 		var away *job.Away
 		if errors.Is(err, errCopyAway) {
 			away = s.absentCopy(term, id)
-		} else if paddock.Transient(err) {
+		} else if errors.Is(err, paddock.ErrUnavailable) || errors.Is(err, paddock.ErrNotLeader) {
 			away = s.absentPartition()
 		}
 		if away != nil {
