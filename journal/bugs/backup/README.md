@@ -79,6 +79,7 @@
 - [To delete one snapshot freed the pieces of another that partition 0 had lost](bug-deleting-a-snapshot-freed-a-forgotten-ones-pieces.md)
 - [A repair took an older server's silence for an answer](bug-a-repair-took-an-older-servers-silence-for-an-answer.md)
 - [The off-site copy succeeded with files missing](bug-the-off-site-copy-succeeded-with-files-missing.md)
+- [The off-site copy missed a swapped remote disk](bug-the-off-site-copy-missed-a-swapped-remote-disk.md)
 - [An older fsck ended a salvage on new servers, and left the trash half off](bug-an-older-fsck-ended-a-salvage.md)
 
 ## Attempts that failed

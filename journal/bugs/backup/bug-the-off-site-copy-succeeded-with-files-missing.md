@@ -18,7 +18,7 @@ Each run takes its own snapshot. Only `ENOENT` means that a path has gone, and p
 To keep every failed run's snapshot would also have told the next run what was touched. But a vault that is full for a month would then hold thirty snapshots, so the record has the paths instead.
 
 **What a second tester found.** The record was synced and the files were not, so a power cut at the target left empty files for good. And a record beside a mount point stays when its disk is swapped (`off-site-copy-outlasts-a-power-cut-at-its-target`, `off-site-copy-notices-that-its-disk-was-away`).
-Every file is now synced, and the record has the inode and birth time of a local target. Rsync shows neither of a remote one, so there the record must be on the same disk, and be put back with it.
+Every file is now synced, and the record has the inode and birth time of a local target. Rsync shows neither of a remote one, so there the record must be on the same disk, and be put back with it. [A run now checks that it is](bug-the-off-site-copy-missed-a-swapped-remote-disk.md).
 
 **Cost.** A changed file with a name that the diff lacks makes the run compare the attributes of the whole show. A target that has no record is read whole, once.
 
