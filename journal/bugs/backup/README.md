@@ -85,3 +85,7 @@
 ## Attempts that failed
 
 - [Edges of restores, salvages and upgrades](open-edges-of-salvages-and-upgrades.md)
+
+## Open
+
+- [Open: `snapshot exclude` gives up beside a janitor](open-exclude-gives-up-beside-a-janitor.md)

@@ -16,7 +16,7 @@ A call now reads the total there without comparing it, and compares only if it w
 | With room for 900 | 10.7 s | 3.4 s |
 | With room for 200 | 8.9 s | 7.4 s |
 
-**What is left.** The last 256 still take turns. A call that takes none can commit after a far larger one has taken all that was left, so the quota can be passed by a 256th of that for each partition, where it was a 1,024th for each.
+**What is left.** The last 256 still take turns, as `preallocating-tasks-keep-their-rate` shows. With room for 200 files the 2,048 tasks made 14 a second, and waited up to 70 s. A call that takes none can commit after a far larger one has taken all that was left, so the quota can be passed by a 256th of that for each partition, where it was a 1,024th for each.
 A counter whose additions the store checks against a bound would end both, and needs a new kind of change in the commit protocol.
 
 **Tests.** `TestManyReservationsNearALimitNeitherTakeTurnsNorPassIt`, and `preallocating-farm-gets-no-eio-near-its-quota`.
