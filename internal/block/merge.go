@@ -27,21 +27,21 @@ func (s *server) merge(ctx context.Context, request *MergeRequest) (*MergeReply,
 		free = s.volume.freeBytes
 	}
 	var unreadable []Range
-	// A source that is slow is put off, once, until the others have given what they can.
+	// A source whose disk is slow is put off, once, until the others have given what they can.
 	for i, turns := 0, slices.Clone(request.Sources); i < len(turns); i++ {
-		addr := turns[i]
-		from := &source{peer: s.peers.To(addr), arena: request.Arena, version: request.Version, free: free, mayBePutOff: i < len(request.Sources)-1}
-		for {
+		from := &source{peer: s.peers.To(turns[i]), arena: request.Arena, version: request.Version, free: free, mayBePutOff: i < len(request.Sources)-1}
+		for !from.isPutOff {
 			copied, err := s.mergeFrom(ctx, from)
-			if err == errSlowSource {
-				turns = append(turns, addr)
-			} else if err != nil {
-				return nil, fmt.Errorf("arena %d from %s: %w", request.Arena, addr, err)
+			if err != nil {
+				return nil, fmt.Errorf("arena %d from %s: %w", request.Arena, turns[i], err)
 			}
 			if copied == 0 {
 				break
 			}
 			reply.CopiedBytes += copied
+		}
+		if from.isPutOff {
+			turns = append(turns, turns[i])
 		}
 		unreadable = append(unreadable, from.unreadable...)
 		reply.Unburied = reply.Unburied || from.unburied
@@ -65,17 +65,12 @@ type source struct {
 	// unreadable is not asked for again, so that a bad sector keeps back nothing but itself.
 	unreadable rangeSet
 	unburied   bool // as in the reply
-	// mayBePutOff says that another source has yet to be tried.
-	mayBePutOff bool
+	// It may be put off if another source has yet to be tried.
+	mayBePutOff, isPutOff bool
 }
 
-var errSlowSource = errors.New("the source is slow")
-
-// A fetch is slow once it has taken leastSlowFetch more than slowFetchFactor times what this server's rate allows. Several merges share a source's rate.
-const (
-	leastSlowFetch  = time.Second
-	slowFetchFactor = 8
-)
+// slowFetch is how long a source's disk must take over one fetch to be put off. The wait for its rate does not count.
+const slowFetch = time.Second
 
 // noteDead buries nothing. A source that was left out of a restore has discarded bytes that files own again, or holds another arena of the same number.
 func (s *server) noteDead(from *source, dead []Range) {
@@ -127,7 +122,7 @@ func (s *server) mergeFrom(ctx context.Context, from *source) (wantedBytes uint6
 	for _, r := range rangeSet(theirs.Held).within(Range{0, tenureStart}) {
 		offered = append(offered, from.unreadable.gaps(r)...)
 	}
-	for missing := s.missing(from.arena, offered); len(missing) > 0; {
+	for missing := s.missing(from.arena, offered); len(missing) > 0 && !from.isPutOff; {
 		var portion []Range
 		portion, missing = splitAfter(missing, MaxReadBytes)
 		if err := s.copyFrom(ctx, from, portion); err != nil {
@@ -139,21 +134,11 @@ func (s *server) mergeFrom(ctx context.Context, from *source) (wantedBytes uint6
 }
 
 // pull fetches bytes from a peer, within the rates of both servers.
-func (s *server) pull(ctx context.Context, peer *wire.Client, wanted ArenaRanges, mayBePutOff bool) (*FetchReply, error) {
-	bytes := TotalLength(wanted.Ranges)
-	if err := s.receiving.WaitN(ctx, int(bytes)); err != nil {
+func (s *server) pull(ctx context.Context, peer *wire.Client, wanted ArenaRanges) (*FetchReply, error) {
+	if err := s.receiving.WaitN(ctx, int(TotalLength(wanted.Ranges))); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	if mayBePutOff {
-		atRate := time.Duration(float64(bytes) / float64(s.receiving.Limit()) * float64(time.Second))
-		defer time.AfterFunc(leastSlowFetch+slowFetchFactor*atRate, func() { cancel(errSlowSource) }).Stop()
-	}
 	fetched, err := Fetch.Call(ctx, peer, &FetchRequest{Arena: wanted.Arena, Ranges: wanted.Ranges, Paced: true})
-	if err != nil && context.Cause(ctx) == errSlowSource {
-		return nil, errSlowSource
-	}
 	if err == nil && !fetched.intact() {
 		return nil, fmt.Errorf("on the way here: %w", paddock.ErrCorrupt)
 	}
@@ -161,10 +146,11 @@ func (s *server) pull(ctx context.Context, peer *wire.Client, wanted ArenaRanges
 }
 
 func (s *server) copyFrom(ctx context.Context, from *source, wanted []Range) error {
-	fetched, err := s.pull(ctx, from.peer, ArenaRanges{from.arena, wanted}, from.mayBePutOff)
+	fetched, err := s.pull(ctx, from.peer, ArenaRanges{from.arena, wanted})
 	if err != nil {
 		return err
 	}
+	from.isPutOff = from.mayBePutOff && fetched.ReadTime > slowFetch
 	for _, r := range fetched.Unreadable {
 		from.unreadable.add(r)
 	}
@@ -194,11 +180,11 @@ func (s *server) fetch(ctx context.Context, request *FetchRequest) (*FetchReply,
 			held = append(held, h.held.within(r)...)
 		}
 	})
-	reply := &FetchReply{Data: make([]byte, 0, total)}
+	reply, began := &FetchReply{Data: make([]byte, 0, total)}, time.Now()
 	for _, r := range held {
 		s.fetchInto(reply, request.Arena, r)
 	}
-	reply.Sums = schema.Sums(reply.Data)
+	reply.ReadTime, reply.Sums = time.Since(began), schema.Sums(reply.Data)
 	return reply, nil
 }
 

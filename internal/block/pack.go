@@ -32,7 +32,7 @@ func (s *server) pack(ctx context.Context, request *PackRequest) (*Pieces, error
 	reply := &Pieces{Pieces: make([]schema.Piece, len(originals.Ranges))}
 	fetching, cancel := context.WithTimeout(ctx, packTimeout)
 	defer cancel()
-	fetched, err := s.pull(fetching, s.peers.To(request.Source), originals, false)
+	fetched, err := s.pull(fetching, s.peers.To(request.Source), originals)
 	if err != nil || len(fetched.Data) == 0 {
 		return reply, nil
 	}

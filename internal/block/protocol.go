@@ -1,6 +1,8 @@
 package block
 
 import (
+	"time"
+
 	"github.com/paddockfs/paddock"
 	"github.com/paddockfs/paddock/internal/fs/schema"
 	"github.com/paddockfs/paddock/internal/net/wire"
@@ -289,6 +291,8 @@ type FetchReply struct {
 	Sums   []uint32
 	// Unreadable has the ranges that are held, and that the disk would not give.
 	Unreadable []Range
+	// ReadTime is how long the disk took. A server of level 1 does not say, and so is never taken for slow.
+	ReadTime time.Duration
 }
 
 // A MergeRequest names the addresses of other copies, the preferred one first. All must answer.

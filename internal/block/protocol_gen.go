@@ -1021,8 +1021,8 @@ func (z *DropRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranges)))
 	for za0001 := range z.Ranges {
 		// array header, size 2
@@ -1042,6 +1042,7 @@ func (z *FetchReply) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Unreadable[za0003].From)
 		o = msgp.AppendUint64(o, z.Unreadable[za0003].To)
 	}
+	o = msgp.AppendDuration(o, z.ReadTime)
 	return
 }
 
@@ -1178,6 +1179,14 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ReadTime, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ReadTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1192,7 +1201,7 @@ func (z *FetchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FetchReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Ranges) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Sums) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Unreadable) * (9 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Ranges) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.BytesPrefixSize + len(z.Data) + msgp.ArrayHeaderSize + (len(z.Sums) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Unreadable) * (9 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.DurationSize
 	return
 }
 

@@ -6,10 +6,12 @@
 
 **Cause.** A move reads the leaving copy first, so that the arena depends on no fewer originals, and a merge took all that it could from each source in turn.
 
-**Fix.** A merge gives up a fetch that takes a second more than eight times what the rate allows, if another source has yet to be tried. It comes back to that source last, for what only it has. The old copy still stays until the listed ones are proved.
+**Fix.** A source says how long its disk took over each fetch. If that is over a second, and another source has yet to be tried, the merge comes back to this one last, for what only it has. The old copy still stays until the listed ones are proved.
+
+**Rejected.** We first timed the fetch at the receiver, which needed no new field. That took a source with a low `--rebuild-rate` for slow, and `TestADrainKeepsToItsServersRateAndMovesFewArenasAtOnce` failed.
 
 **Siblings.** Refills and rebuilds use the same merge. Compaction has one source.
 
-**What is left.** Each arena waits that second anew, and a source that is slow by less is still read.
+**What is left.** Each arena makes one slow fetch anew, so a drain of very small arenas gains nothing. A source that is slow by less, or whose link is slow, is still read.
 
 **Test.** `block`: `TestASlowSourceGivesOnlyWhatNoOtherHas`.
