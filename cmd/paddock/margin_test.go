@@ -61,6 +61,14 @@ func TestTheMarginCountsOnlyServersThatHaveCaughtUpAndCanAttest(t *testing.T) {
 	}
 }
 
+func TestNoWitnessIsSafeToStopBesideServersWhoseSeatsCanOnlyBeGuessed(t *testing.T) {
+	blocks := []string{"block1", "block2", "block3"}
+	s := surveyed(strings.Fields("meta1 meta2 meta3 meta4 meta5 meta6"), blocks, nil, strings.Fields("meta3 meta6 block3"))
+	if m := s.marginWith(&arena.Margin{Failures: 1, SafeToStop: blocks}); len(m.SafeToStop) > 0 {
+		t.Errorf("%v are called safe to stop", m.SafeToStop)
+	}
+}
+
 func TestTheMarginCountsAWitnessOnlyWhileSomeServerHasARouteToIt(t *testing.T) {
 	metas, blocks := []string{"meta1", "meta2", "meta3"}, []string{"block1", "block2", "block3"}
 	for cutOff, want := range map[string]string{

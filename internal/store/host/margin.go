@@ -205,7 +205,9 @@ func (m *Margin) Needs(addr string) bool {
 	remains := func(other string) bool { return other != addr && m.has(other) }
 	var affected []string
 	for other, view := range m.views {
-		if other == addr || view.Seats.Attest(m.has) && !view.Seats.Attest(m.reachedBy(view, remains, 0)) {
+		// One that awaits no witness may be attesting, though the seats that were assumed for it could not.
+		attests := view.Seats.Attest(m.has) || m.current[view.MemberAt(other).Name] == other
+		if other == addr || attests && !view.Seats.Attest(m.reachedBy(view, remains, 0)) {
 			affected = append(affected, view.MemberAt(other).Name)
 		}
 	}

@@ -10,6 +10,9 @@
 
 **Rejected.** To count only witnesses with a direct connection would have called servers needed after every restart of a block server, and where one detour does no harm.
 
+**A sibling.** Another tester ran the new `status` beside two fixed sets of level 1, with `safe-to-stop-holds-beside-servers-of-level-1`. It named a block server whose stop ended all changes.
+A server of level 1 is given the worst seats that it may have. By those it could not attest already, so no further loss seemed to affect it. A server that awaits no witness now counts as attesting. `TestNoWitnessIsSafeToStopBesideServersWhoseSeatsCanOnlyBeGuessed` shows that.
+
 **What is left.** For the few seconds between the loss of a route and the finding of a detour, the witness still counts. A server of level 1 names no detours.
 
 **Tests.** `TestTheMarginCountsAWitnessOnlyWhileSomeServerHasARouteToIt`, and the tests of detours in `wire`.
