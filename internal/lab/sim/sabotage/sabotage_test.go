@@ -47,7 +47,8 @@ var safeguards = []struct {
 	{
 		"the block server's sync",
 		patch{"block/commit.go", "err := v.disk.Sync(); err != nil", "false"}, "",
-		"TestPowerLossEverywhereLosesNothingConfirmed", "could not read|found lost data",
+		// The healer nearly always meets the loss before a reader or the scrubber is heard, and only a schedule's first complaint counts.
+		"TestPowerLossEverywhereLosesNothingConfirmed", "could not read|found lost data|does not heal: .* no server that is up has a sound one",
 	},
 	{
 		"the metadata server's sync",
