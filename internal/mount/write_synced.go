@@ -25,6 +25,8 @@ type syncedCall struct {
 	arrived uint64 // of its bytes; 0 between calls
 	taken   uint64 // into the draft
 	seeks   bool   // the call goes by the open file's offset
+	// uncounted says that the call is seen to be one that does not move its thread's count of writes, so that the next has the same serial.
+	uncounted bool
 
 	lag atomic.Pointer[lag] // see write_killed.go
 }
@@ -63,7 +65,7 @@ func (fs *filesystem) takeWhole(r *request, f *openFile, call proc.Call, part cl
 	serial, _ := fs.threads.WritesBefore(r.thread())
 	if id := (partID{r.thread(), serial, part.Offset}); s.arrived == 0 || s.next != id {
 		s.write = proc.VectoredWrite{}
-		if s.next != id || !call.IsCounted() { // or else it is in the middle of a call whose buffers could not be read
+		if s.next != id || s.uncounted || !call.IsCounted() { // or else it is in the middle of a call whose buffers could not be read
 			s.write = r.writeCall(call, &part)
 		}
 		if synced && s.write.Err == proc.ErrLocked {
@@ -74,6 +76,7 @@ func (fs *filesystem) takeWhole(r *request, f *openFile, call proc.Call, part cl
 		}
 		s.next, s.arrived, s.taken = id, 0, 0
 		s.seeks = !call.NamesOffset() && !part.Append
+		s.uncounted = call.Number == unix.SYS_SPLICE || call.Number == unix.SYS_IO_SUBMIT
 	}
 	from, length := s.arrived, uint64(len(part.Data))
 	s.arrived, s.next.offset = from+length, s.next.offset+length

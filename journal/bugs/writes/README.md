@@ -1,5 +1,6 @@
 # Bugs: writes
 
+- [A synced write that followed a splice was refused](bug-a-write-after-a-splice-was-refused.md)
 - [A call's append flags were ignored](bug-a-calls-append-flags-were-ignored.md)
 - [A copy was published in steps](bug-a-copy-was-published-in-steps.md)
 - [An untraced `sendfile` was published in steps](bug-an-untraced-sendfile-went-in-steps.md)
