@@ -39,3 +39,4 @@
 - [A second look-up of one name outlasts SIGKILL](open-a-second-look-up-outlasts-sigkill.md)
 - [The benchmark's clients never opened a replaced file again](bug-the-benchmarks-clients-never-opened-again.md)
 - [A restart dropped the mounts inside, and left their paths bare](bug-a-restart-dropped-the-mounts-inside.md)
+- [A container that starts before the mount keeps the placeholder](open-a-container-that-starts-first-keeps-the-placeholder.md)
