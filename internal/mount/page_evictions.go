@@ -20,6 +20,8 @@ const (
 	mapsPatience = 100 * time.Millisecond
 	// mostMapsPauses is how many times that is allowed while no such wait is seen. Another process may be holding the lock.
 	mostMapsPauses = 50
+	// readersPatience is how long the running threads of a process whose maps are locked may take to show that they are in no read.
+	readersPatience = 250 * time.Millisecond
 )
 
 // An evicter completes vfs.Kernel with what concerns direct reads into shared maps.
@@ -52,19 +54,16 @@ func (d *directReader) look() proc.Sources {
 }
 
 // lookAtMaps returns what the look does, or Unknown if the process keeps its maps locked. A look that is only short of a processor is waited for.
-func (d *directReader) lookAtMaps(look func() bool) proc.Answer {
+func (d *directReader) lookAtMaps(look func() proc.Answer) proc.Answer {
 	if d.overdue.Load() > 0 && d.Process.MayHoldMaps() {
 		return proc.Unknown
 	}
-	seen := make(chan bool, 1)
+	seen := make(chan proc.Answer, 1)
 	go func() { seen <- look() }()
 	for range mostMapsPauses {
 		select {
-		case holds := <-seen:
-			if holds {
-				return proc.Yes
-			}
-			return proc.No
+		case found := <-seen:
+			return found
 		case <-time.After(mapsPatience):
 		}
 		if len(seen) == 0 && d.Process.MayHoldMaps() {
@@ -157,17 +156,20 @@ func (k *evicter) anyNewOf(processes []proc.Thread, seen map[proc.Thread]bool, i
 func (k *evicter) MayBeReadInto(inode paddock.Inode, landed func() bool) bool {
 	return k.anyStorer(inode, func(reader *directReader, sources proc.Sources) bool {
 		mapped := func(test func(proc.Maps) bool) proc.Answer {
-			return reader.lookAtMaps(func() bool {
+			return reader.lookAtMaps(func() proc.Answer {
 				maps, has := proc.MapsOf(reader.Process, proc.File{Device: k.number, Inode: uint64(inode)})
-				return has == proc.Unknown || has == proc.Yes && test(maps)
+				if has == proc.Yes && !test(maps) {
+					return proc.No
+				}
+				return has
 			})
 		}
 		if !reader.able.Load() {
 			return false
 		}
 		if sources.MayBeRead() {
-			// A thread that was running may since have gone into mmap(2). If it had been in a read, that has landed.
-			if into := mapped(sources.MayBeReadInto); into == proc.Yes || into == proc.Unknown && (sources.UsesAIO || reader.look().MayBeRead()) {
+			// A thread that was running may since have gone into mmap(2), or may only compute. If it had been in a read, that has landed.
+			if into := mapped(sources.MayBeReadInto); into == proc.Yes || into == proc.Unknown && (sources.UsesAIO || reader.look().MayStillBeRead(readersPatience)) {
 				return true
 			}
 		}
@@ -184,9 +186,9 @@ func (k *evicter) ReadsAlone(inode paddock.Inode) bool {
 	users := 0
 	return !k.anyStorer(inode, func(reader *directReader, sources proc.Sources) bool {
 		file := proc.File{Device: k.number, Inode: uint64(inode)}
-		if proc.Find(uint32(reader.Process)).HasOpen(file) != proc.No || reader.lookAtMaps(func() bool {
+		if proc.Find(uint32(reader.Process)).HasOpen(file) != proc.No || reader.lookAtMaps(func() proc.Answer {
 			_, has := proc.MapsOf(reader.Process, file)
-			return has != proc.No
+			return has
 		}) != proc.No {
 			users++
 			return users > 1 || !sources.WaitsForItsReads()

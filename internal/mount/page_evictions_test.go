@@ -20,7 +20,7 @@ func TestALookAtMapsIsGivenUpOnlyForAProcessThatMayHoldThem(t *testing.T) {
 	for !reader.Process.IsAsleep() || !reader.Process.MayBeIn(unix.SYS_CLOCK_NANOSLEEP) {
 		time.Sleep(time.Millisecond)
 	}
-	starved := func() bool { time.Sleep(3 * mapsPatience); return false }
+	starved := func() proc.Answer { time.Sleep(3 * mapsPatience); return proc.No }
 	if got := reader.lookAtMaps(starved); got != proc.No {
 		t.Errorf("a slow look at an idle process gave %v", got)
 	}

@@ -2,6 +2,7 @@ package proc
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"slices"
 	"strconv"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/paddockfs/paddock/internal/wait"
 )
 
 // A process with no more than fewDescriptors has them classified at each look, so that a recall knows to spare its next read.
@@ -205,6 +208,47 @@ func (s Sources) WaitsForItsReads() bool {
 
 // MayBeRead reports whether such a read may be under way.
 func (s Sources) MayBeRead() bool { return s.mayBeReadUnseen() || len(s.reading) > 0 }
+
+// MayStillBeRead is MayBeRead, but gives the threads that were running that long to show where they are. One that is seen outside of a read has ended any that it was in.
+func (s Sources) MayStillBeRead(patience time.Duration) bool {
+	if s.mayBeReadUnseen() || len(s.reading) == 0 {
+		return s.MayBeRead()
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	left := make(chan bool, 1)
+	go func() { left <- leaveReads(ctx, s.reading) }() // a look blocks while its thread is in execve(2)
+	select {
+	case all := <-left:
+		return !all
+	case <-ctx.Done():
+		return true
+	}
+}
+
+// leaveReads reports whether each thread is seen in its own code or in another call, before one is seen in a read.
+func leaveReads(ctx context.Context, threads []Thread) bool {
+	timers := map[Thread]*userTimer{}
+	for _, t := range threads {
+		timers[t] = t.startUserTimer()
+		defer timers[t].stop()
+	}
+	for len(timers) > 0 {
+		if !wait.For(ctx, time.Millisecond) {
+			return false
+		}
+		for t, timer := range timers {
+			call, running, _ := t.BlockedIn()
+			if read, _ := call.asRead(); read.IsRead() {
+				return false
+			}
+			if !running || timer.hasFired() {
+				delete(timers, t)
+			}
+		}
+	}
+	return true
+}
 
 // MayBeReadInto is MayBeRead for some of the process's maps. It takes their lock.
 func (s Sources) MayBeReadInto(ms Maps) bool {
