@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,7 @@ type directReader struct {
 
 	looks       wait.Rounds[struct{}, proc.Sources]
 	looksForAIO wait.Rounds[struct{}, bool]
+	aioLooker   atomic.Uint32 // our thread that makes such a look just now
 }
 
 // look is shared by those who ask together, as all the write-backs of a recall do. It costs as much as the process has threads.
@@ -82,19 +84,40 @@ func (fs *filesystem) readerOf(process proc.Thread) proc.Reader {
 	return proc.Reader{Process: process, Device: fs.number, Spares: fs.device.IsNeighbour}
 }
 
+// lookForAIO returns once the look has ended, or is seen to wait for a lock. One that is only short of a processor is waited for.
+func (d *directReader) lookForAIO(look func() bool) (_ <-chan bool, inTime bool) {
+	seen, ended := make(chan bool, 1), make(chan struct{})
+	go func() { // with one thread at most that waits for the process
+		defer close(ended)
+		seen <- d.looksForAIO.Join(func([]struct{}) bool {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			d.aioLooker.Store(uint32(proc.Self()))
+			defer d.aioLooker.Store(0)
+			return look()
+		})
+	}()
+	for range mostMapsPauses {
+		select {
+		case <-ended:
+			return seen, true
+		case <-time.After(mapsPatience):
+		}
+		if looker := proc.Thread(d.aioLooker.Load()); looker != 0 && looker.Uninterruptible() {
+			break
+		}
+	}
+	return seen, len(seen) > 0
+}
+
 // usesAIO says false of a process that keeps its maps locked, as in an mmap(2) that is dropping the pages. If that proves wrong, the file's next sync fails.
 func (k *evicter) usesAIO(d *directReader, inode paddock.Inode) bool {
 	if _, late := d.late.Load(inode); late {
 		return false
 	}
-	seen := make(chan bool, 1)
-	go func() { // with one thread at most that waits for the process
-		seen <- d.looksForAIO.Join(func([]struct{}) bool { return d.Process.HasAIO() != proc.No && !d.Process.IsHidden() })
-	}()
-	select {
-	case uses := <-seen:
-		return uses
-	case <-time.After(mapsPatience):
+	seen, inTime := d.lookForAIO(func() bool { return d.Process.HasAIO() != proc.No && !d.Process.IsHidden() })
+	if inTime {
+		return <-seen
 	}
 	d.late.Store(inode, nil)
 	go func() {

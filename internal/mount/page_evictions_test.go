@@ -25,3 +25,12 @@ func TestALookAtMapsIsGivenUpOnlyForAProcessThatMayHoldThem(t *testing.T) {
 		t.Errorf("a slow look at an idle process gave %v", got)
 	}
 }
+
+func TestASlowLookForAIOIsNotTakenForOneThatWaitsForALock(t *testing.T) {
+	for range 10 { // any thread can be caught in one of the kernel's own short waits
+		if seen, inTime := new(directReader).lookForAIO(func() bool { time.Sleep(3 * mapsPatience); return true }); inTime && <-seen {
+			return
+		}
+	}
+	t.Error("it was given up")
+}

@@ -2,6 +2,7 @@
 
 - [A starved look took a stranger for a reader of a map](bug-a-starved-look-took-a-stranger-for-a-reader.md)
 - [A stranger that only computed failed the sync of a map](bug-a-computing-stranger-failed-a-sync.md)
+- [A starved look for AIO failed the sync of a map](bug-a-starved-look-for-aio-failed-a-sync.md)
 - [A bystander kept a killed task's stores](bug-a-bystander-kept-a-killed-tasks-stores.md)
 - [A chmod cleared another node's append](bug-a-chmod-cleared-another-nodes-append.md)
 - [A failed msync's store was published later](bug-a-failed-msyncs-store-was-published-later.md)
