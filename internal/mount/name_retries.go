@@ -25,6 +25,8 @@ const (
 	// A link that has outlasted linkPatience is taken to be there to stay. Until then it is tried after each linkPause.
 	linkPatience = 100 * time.Millisecond
 	linkPause    = time.Millisecond
+	// newLinkPatience is for a link that has appeared since the call looked its name up. It outlasts a slow removal.
+	newLinkPatience = 2 * time.Second
 	// maxLinks bounds the links that one create meets.
 	maxLinks = 40
 	// keptFor is how long a second try may be held up between finding a file and using it.
@@ -75,6 +77,14 @@ func (rs retries) spend(by proc.Thread) { rs.threads.Add(by, retry{at: time.Now(
 func (rs retries) underWay(by proc.Thread) bool {
 	r, spent := rs.threads.Peek(by)
 	return spent && time.Since(r.at) < cache.Slack
+}
+
+// patienceForLink is for a thread that is about to create. No look-up is left to a create that may be a second try, so a link that it finds is new.
+func (rs retries) patienceForLink(by proc.Thread) time.Duration {
+	if rs.underWay(by) {
+		return newLinkPatience
+	}
+	return linkPatience
 }
 
 // renew is for a thread whose open or link is over. It reports whether that was certainly on its first try.
@@ -160,7 +170,7 @@ func linkIn(err error) *api.Attr {
 //
 // It follows a link to another name in the same directory. Only the kernel knows where any other leads,
 // so it waits a little for that to go. Either way the answer is one that a server gave during the call.
-func (fs *filesystem) createPastLink(r *request, in *fuse.CreateIn, name string, link *api.Attr) (*client.Handle, error) {
+func (fs *filesystem) createPastLink(r *request, in *fuse.CreateIn, name string, link *api.Attr, patience time.Duration) (*client.Handle, error) {
 	if in.Flags&syscall.O_NOFOLLOW != 0 {
 		return nil, syscall.ELOOP
 	}
@@ -168,7 +178,7 @@ func (fs *filesystem) createPastLink(r *request, in *fuse.CreateIn, name string,
 		follows := fs.mayFollow(r, in.NodeId, link)
 		if follows {
 			name = link.Target
-		} else if time.Since(since) > linkPatience || !wait.For(r.ctx, linkPause) {
+		} else if time.Since(since) > patience || !wait.For(r.ctx, linkPause) {
 			break
 		}
 		handle, err := fs.create(r, name, in.Mode, int(in.Flags), false)

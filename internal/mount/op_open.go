@@ -94,10 +94,11 @@ func (fs *filesystem) Create(cancel <-chan struct{}, in *fuse.CreateIn, name str
 	fs.leases.Heard(r.thread()) // its stack still shows the open that looked the name up
 	r.caller.Umask = in.Umask
 	r.caller.LacksFsetid = in.OpenFlags&fuse.OPEN_KILL_SUIDGID != 0
+	patience := fs.retries.patienceForLink(r.thread())
 	link, first := schema.Link{Dir: r.inode, Name: name}, fs.retries.renew(r.thread())
 	handle, err := fs.create(&r, name, in.Mode, int(in.Flags), first)
 	if found := linkIn(err); found != nil && !first {
-		handle, err = fs.createPastLink(&r, in, name, found)
+		handle, err = fs.createPastLink(&r, in, name, found, patience)
 	}
 	if err == nil {
 		err = fs.created(&r, handle, in.Flags, dentry.Place{Parent: in.NodeId, Name: name}, out)

@@ -1,5 +1,6 @@
 # Bugs: names
 
+- [A link whose removal was slow failed a create](bug-a-lingering-link-failed-a-create.md)
 - [A bound file, and an open directory, were freed under their users](bug-a-bound-file-was-freed.md)
 - [A close changed the times that fstat had shown](bug-a-close-changed-the-times-that-fstat-had-shown.md)
 - [A create in the top directory waited for its own lock](bug-a-create-at-the-top-waited-for-its-own-lock.md)
