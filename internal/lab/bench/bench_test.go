@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -162,22 +163,12 @@ func TestAVictimIsReportedApart(t *testing.T) {
 
 func TestCopiesShareOneDirectoryAndMerge(t *testing.T) {
 	t.Parallel()
-	c, _ := local(t)
-	c.Copies, c.Start = 2, time.Now().Add(3*time.Second)
-	results := []*Result{{}, {}}
-	var running sync.WaitGroup
-	for i := range results {
-		c := c
-		c.Copy = i
-		running.Go(func() {
-			r, err := HotDir(t.Context(), c, 1, 4096)
-			text, _ := json.Marshal(r)
-			if err != nil || json.Unmarshal(text, results[i]) != nil {
-				t.Error(err)
-			}
-		})
-	}
-	running.Wait()
+	results := twoCopies(t, 3*time.Second, func(ctx context.Context, c Config) (*Result, error) {
+		r, err := HotDir(ctx, c, 1, 4096)
+		text, _ := json.Marshal(r)
+		decoded := new(Result)
+		return decoded, cmp.Or(err, json.Unmarshal(text, decoded))
+	})
 	sum := must(t)(Merge(results))
 	if sum.Err() != nil || sum.Done != results[0].Done+results[1].Done || sum.Offered != 800 ||
 		sum.Waits.P99 < min(results[0].Waits.P99, results[1].Waits.P99) {

@@ -1,17 +1,41 @@
 package bench
 
 import (
+	"context"
 	"net"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
+
+// twoCopies runs a load twice at once, from an agreed time. If the machine was too slow to be ready by then, it does as the error says, and gives a later one.
+func twoCopies(t *testing.T, lead time.Duration, load func(context.Context, Config) (*Result, error)) []*Result {
+	for ; ; lead *= 3 {
+		c, _ := local(t)
+		c.Copies, c.Start = 2, time.Now().Add(lead)
+		results := make([]*Result, 2)
+		both, ctx := errgroup.WithContext(t.Context())
+		for i := range results {
+			c := c
+			c.Copy = i
+			both.Go(func() (err error) {
+				results[i], err = load(ctx, c)
+				return err
+			})
+		}
+		if err := both.Wait(); err == nil {
+			return results
+		} else if lead > time.Minute || !strings.Contains(err.Error(), "give a later --start") {
+			t.Fatal(err)
+		}
+	}
+}
 
 // ring runs two copies of Render that check each other. The second reaches the filesystem through wrap.
 func ring(t *testing.T, wrap func(Mount) Mount) *Result {
-	c, _ := local(t)
-	c.Copies, c.Start, c.Audit, c.Leave = 2, time.Now().Add(5*time.Second), false, true
 	var addrs [2]string
 	for i := range addrs {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -21,25 +45,13 @@ func ring(t *testing.T, wrap func(Mount) Mount) *Result {
 		addrs[i] = listener.Addr().String()
 		listener.Close()
 	}
-	results := make([]*Result, 2)
-	var both sync.WaitGroup
-	for i := range results {
-		c := c
-		c.Copy, c.Listen, c.Checker = i, addrs[i], addrs[1-i]
-		if i == 1 {
+	return must(t)(Merge(twoCopies(t, 5*time.Second, func(ctx context.Context, c Config) (*Result, error) {
+		c.Audit, c.Leave, c.Listen, c.Checker = false, true, addrs[c.Copy], addrs[1-c.Copy]
+		if c.Copy == 1 {
 			c.Mounts = []Mount{wrap(c.Mounts[0])}
 		}
-		both.Go(func() {
-			var err error
-			if results[i], err = Render(t.Context(), c); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	if both.Wait(); t.Failed() {
-		t.FailNow()
-	}
-	return must(t)(Merge(results))
+		return Render(ctx, c)
+	})))
 }
 
 func TestCopiesCheckEachOthersFiles(t *testing.T) {
