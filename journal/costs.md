@@ -54,10 +54,10 @@ After the fixes of backlogs, healing, quotas and the mount's memory, the main jo
 | [A dead mount's watch](bugs/store/bug-elections-prolong-a-dead-mounts-watch.md) | After an election, a mount that a change has awaited for 250 ms pays one commit before its watch is extended. |
 | The speed work | A leader's listed directories take up to a sixteenth of `--memory`, and its table of recent writes 3.6%. Each partition that it leads takes up to 384 KiB of filters, and a scan of four small tables as the term begins. A busy server runs two more threads than it has cores, which was not tried under a CPU quota. A mount keeps two buffers of 1 MiB. |
 | [Exact copies](bugs/blocks/bug-an-exact-copy-on-a-bare-mount-point-was-trusted.md) | Data that was copied on purpose to the directory beneath its mount point stands in until it is moved. |
-| [The off-site copy](bugs/backup/bug-the-off-site-copy-succeeded-with-files-missing.md) | The target syncs each file. |
-| [Long reads](bugs/reads/bug-a-long-read-beside-a-truncation-was-short.md) | Each byte after the first megabyte is copied twice more: one call of 64 MiB took 85 ms against 70. Each direct read of over 256 KiB looks at its call in `/proc`. |
+| [The off-site copy](bugs/backup/bug-the-off-site-copy-succeeded-with-files-missing.md) | The target syncs each file. Each run to a remote mount point reads every file. |
+| [Long reads](bugs/reads/bug-a-long-read-beside-a-truncation-was-short.md) | Each byte after the first megabyte is copied twice more: one call of 64 MiB took 85 ms against 70. Each direct read of over 256 KiB looks at its call in `/proc`. It is stored [in steps of 64 KiB](bugs/reads/bug-a-stopped-mount-stored-into-a-returned-read.md), with a poll of the device for each, which was not timed. A mount's stop can wait 2 s for a step. |
 | [A stranger's message into a map](bugs/maps/bug-a-message-into-a-map-was-lost.md) | Every recall of a map reclaims its pages. `locked-mapping-loses-no-update` took 68 and 86 s on a busy machine, and now passes its limit of 100 s there. |
-| The mount's memory | A read or write beyond the mount's share waits for those ahead of it, and its patience begins with its turn. A part of a call is a page shorter. Each file [whose recall waits](bugs/writes/bug-crossed-writes-waited-for-each-others-room.md) can take a megabyte beyond that share. A write that waits in a pipe takes up to 1 MB of the kernel's memory, which `--memory` does not count. |
+| The mount's memory | A read or write beyond the mount's share waits for those ahead of it, and its patience begins with its turn. A part of a call is a page shorter. Each file [whose recall waits](bugs/writes/bug-crossed-writes-waited-for-each-others-room.md) can take a megabyte beyond that share. A write that waits in a pipe takes up to 1 MB of the kernel's memory, which `--memory` does not count. [Short calls](bugs/mounts/bug-short-calls-queued-behind-long-ones.md) let reads and writes each take an eighth more than their share. |
 | [Mounts inside a mount](bugs/mounts/bug-a-restart-dropped-the-mounts-inside.md) | Each mount polls the table of mounts once a second, and reads it if it has changed or anything is mounted inside. After a restart, such a path gives errors until it is unmounted. |
 | Writes through io_uring | While a ring writes a file, each request of that mount takes two or three more system calls. That was not timed. |
 | An open across a fence | An open for writing waits while the mount's lease has run out by its own clock. |
@@ -68,11 +68,11 @@ After the fixes of backlogs, healing, quotas and the mount's memory, the main jo
 | [Views](bugs/store/bug-readers-that-compared-nothing-held-up-writers.md) | A view of a partition is a prefix of its log with all earlier commits, and no longer one moment across partitions. |
 | Background jobs | An item that keeps failing is tried again after as long as it has been failing: up to 10 s after an outage, and 75 s after an error of its own. |
 | Expiry and pruning | Trash entries expire up to 20 ms later for each partition. On a nearly full disk a server prunes one partition at a time. |
-| Quotas | A large move or `fallocate` spans the partitions of the directories up to its quota, and waits for them in an outage. Reservations of over 1/1,024 of what is left take turns, at about 15 a second where there were 200. While any quota exists, a rename between directories looks up its destination's ancestors. |
+| Quotas | A large move or `fallocate` spans the partitions of the directories up to its quota, and waits for them in an outage. Reservations of over a 256th of what is left take turns, at 15 to 24 a second where there were 165 to 200. Beside one call that takes all that is left, a quota can be passed by a 256th of that for each partition. While any quota exists, a rename between directories looks up its destination's ancestors. |
 | Restores of the trash | A tree in which a directory was ever renamed takes one more walk, and up to six while that goes on. A directory's rename writes one more key. |
 | Healing | During a long drain or refill, the leader of partition 0 plans again every 5 s, for a tenth of the time at most. |
 | Reservations | While any exists, a raw device keeps a 32nd of itself as slack, up to 1 GiB, and `scrub --repack` leaves well-packed pieces alone on nearly full servers. |
-| Exact copies of all block disks | Writes stop until the operator accepts one. |
+| Exact copies of all block disks | Writes stop until the operator accepts one. So they do for originals that return after the upgrade, if `b081fdbd` had run on empty or older disks. |
 | Room for replicas | A drain or rebuild that would just have fitted is refused, or waits. |
 | A server's memory | It collects garbage more often near twice `--memory`, and grants less once a quarter is used. Neither was timed. |
 

@@ -640,6 +640,11 @@ About 1,000 more changes from both nodes, with faster readers and half of them b
 
 | Case | Runs that held | Its time, s | Verdict |
 |---|---|---|---|
+| `stopped-mount-sends-no-lost-store` | 61 of 61 | 9 | **It is in `cases/quick` now.** |
+| `unanswered-publication-excuses-no-later-loss` | 61 of 61 | 18 | It stays out. Its cut must fall within 0.4 s, and it needs connection tracking, which no step of the checks does. |
+| `cached-input-is-never-stale` | 24 of 25 | 19 | It stays out. **Once a call had not ended after 80 s,** beside a compiler. We have no stack of it, and 59 more runs of that part, ten of them beside six busy loops, each ended. It is among the known issues. |
+| `killed-writes-offset-outlasts-a-pwrite` | 48 of 49 | 7 | It stays out. Once the second try of the later line gave `EIO` too, so there was no verdict. That fits a write that was killed as it waited, which fails the file's writers. |
+| `killed-records-through-the-pages-are-whole`, `seek-into-a-killed-write-stays` | 61 of 61 each | 6 and 4 | They stay out. They race a kill against a write as that one does, and the same error would end them. |
 | `death-of-a-read-only-mapper-fails-no-fsync` | 10 of 11 | 13 | It stays out. It gave its false `EIO` again, which the known issues describe. |
 | `rolled-back-set-loses-nothing` | 1 of 1 | 97 | It stays out, as too long. |
 | `disks-mounted-over-the-data-are-not-believed`, `hidden-read-into-a-map-is-kept-or-fails-its-sync`, `full-quota-refuses-write-and-loses-nothing`, `killed-unsynced-unseen-write-is-whole` | 21 of 21 each | 7 to 11 | They stay out. [The reasons](#cases-that-left-the-checks-lists) are true of the scripts, and the list admits no such case. |
@@ -669,5 +674,7 @@ With the tables above, this names every existing test and case that has changed.
 | `lmdb-mutex-passes-on-only-from-the-dead`, `lmdb-waiter-hears-of-lost-stores`, three files `mutexes_test.go` and `proc/monitor_test.go` | They came and went with changes that were taken out (`a47d00b5`, `a1b5bdd2`). | No code is left for them to test. |
 | `crossed-long-writes-do-not-stall`, which is new | With `WAY=append` it skipped 4,096 bytes, though its set-up had appended one more. | The test was wrong. It judges the same records. |
 | `finished-copy-outlasts-an-execve`, `TestWritesBeyondAMountsMemoryWaitInPipesAndCanBeKilled`, which are new | The first can run one of its ways alone, and the second shares a function. | As strict. |
+| `TestSimulationMissesEachSafeguard`, for the block server's sync | It also takes the healer's complaint that no copy is sound (`9b28fcec`). A reader's or the scrubber's came first in only 1 schedule of 1,170, so the search could run out. | **Slightly looser:** it no longer shows that those two would notice. The new complaint is of the same loss, and the seeds and limits are unchanged. |
+| `TestOriginalsThatReturnAfterEmptyOrOlderDisksAreNotDoubted` and `TestARecallAndAShortWriteWaitForNoLongOnes`, which are new, and the tests of detours in `wire` | The first shares its set-up, and waits until both servers count as down. The others check more. | As strict, or stricter. |
 
 The testers' scripts for the known bugs of `b081fdbd` are in `cases/` as they were written, but for comments, `cached-inputs-fit-the-servers-memory` and `many-quotas-let-servers-come-to-rest`.
