@@ -62,6 +62,8 @@ After the fixes of backlogs, healing, quotas and the mount's memory, the main jo
 | Writes through io_uring | While a ring writes a file, each request of that mount takes two or three more system calls. That was not timed. |
 | An open across a fence | An open for writing waits while the mount's lease has run out by its own clock. |
 | Renames beside a closed file | A rename or link no longer carries the end of other files' writing, which takes a commit of its own if no other change comes within 10 ms. |
+| [Strangers beside a map](bugs/maps/bug-a-computing-stranger-failed-a-sync.md) | A write-back can wait 0.25 s more for each process whose maps cannot be read, and that has a running thread, a direct descriptor or a file of another FUSE filesystem. |
+| [A link that lingers](bugs/names/bug-a-lingering-link-failed-a-create.md) | A create that follows an `ESTALE`, and meets a new symbolic link that stays, waits 2 s and not 0.1, with its directory's lock on that node. |
 | Virus scanners | On a node with a shared map, each open reads its caller's system call. That was not timed. |
 | Lending a changed directory | Only a mount that had held its times for a second has it lent again at once. Others pay two requests a step for a few seconds. |
 | [Warming](bugs/reads/bug-a-warm-evicted-what-it-named.md) | The cache on disk keeps a 64th of its room free, and 8 more bytes of memory for each chunk. |

@@ -640,7 +640,7 @@ About 1,000 more changes from both nodes, with faster readers and half of them b
 
 | Case | Runs that held | Its time, s | Verdict |
 |---|---|---|---|
-| `stopped-mount-sends-no-lost-store` | 61 of 61 | 9 | **It is in `cases/quick` now.** |
+| `stopped-mount-sends-no-lost-store` | 81 of 81 | 9 | **It is in `cases/quick` now.** |
 | `unanswered-publication-excuses-no-later-loss` | 61 of 61 | 18 | It stays out. Its cut must fall within 0.4 s, and it needs connection tracking, which no step of the checks does. |
 | `cached-input-is-never-stale` | 24 of 25 | 19 | It stays out. **Once a call had not ended after 80 s,** beside a compiler. We have no stack of it, and 59 more runs of that part, ten of them beside six busy loops, each ended. It is among the known issues. |
 | `killed-writes-offset-outlasts-a-pwrite` | 48 of 49 | 7 | It stays out. Once the second try of the later line gave `EIO` too, so there was no verdict. That fits a write that was killed as it waited, which fails the file's writers. |
@@ -676,5 +676,10 @@ With the tables above, this names every existing test and case that has changed.
 | `finished-copy-outlasts-an-execve`, `TestWritesBeyondAMountsMemoryWaitInPipesAndCanBeKilled`, which are new | The first can run one of its ways alone, and the second shares a function. | As strict. |
 | `TestSimulationMissesEachSafeguard`, for the block server's sync | It also takes the healer's complaint that no copy is sound (`9b28fcec`). A reader's or the scrubber's came first in only 1 schedule of 1,170, so the search could run out. | **Slightly looser:** it no longer shows that those two would notice. The new complaint is of the same loss, and the seeds and limits are unchanged. |
 | `TestOriginalsThatReturnAfterEmptyOrOlderDisksAreNotDoubted` and `TestARecallAndAShortWriteWaitForNoLongOnes`, which are new, and the tests of detours in `wire` | The first shares its set-up, and waits until both servers count as down. The others check more. | As strict, or stricter. |
+| `every-syncfs-hears-of-a-failure`, `overtaken-move-is-not-interrupted`, `sigterm-ends-a-close-in-any-thread`, `slow-names-a-path-in-a-snapshot`, `copy-that-an-outage-refused-fails-its-target`, `direct-read-into-a-map-survives-i386`, `killed-bystander-fails-no-write`, `syncfs-hears-of-a-loss-that-another-heard`, `ended-mount-spares-its-successors-placeholder` | They wait until a process that they pause has stopped (`freeze` in `cases/lib.sh` and `case.py`). With `SIGSTOP` made 150 ms late, the first seven had failed or could not run. None was seen to without that. | As strict. The outage is now sure to have begun, and no check or limit has changed. |
+| `TestCopiesShareOneDirectoryAndMerge`, and the two tests that use `ring` in `bench/peer_test.go` | One failed on a busy machine, since its inputs were not ready by the agreed start. On that error alone they begin again with a later start (`113eb568`). | As strict about results. They no longer bound the time of the set-up to 3 or 5 s, but to over a minute. |
+| `TestALookAtMapsIsGivenUpOnlyForAProcessThatMayHoldThem` | A new signature. | As strict. |
+| `idle-reader-fails-no-sync-of-a-map`, `TestCreateSucceedsWhereverAFlickeringLinkLeadsAndWhoeverMakesIt` | Unchanged. On busy cores the first gave [a false `EIO`](bugs/maps/bug-a-computing-stranger-failed-a-sync.md) twice, and the second [`ESTALE`](bugs/names/bug-a-lingering-link-failed-a-create.md) once. | Both were faults of the system. |
+| `read-into-a-map-is-kept-or-fails-its-sync` | Unchanged. [One cause](bugs/maps/bug-a-starved-look-for-aio-failed-a-sync.md) of its false `EIO` is fixed. | **It still fails** when three copies and seven other steps share five cores. The mount then dropped the pages of reads that still counted as under way, and why was not traced. |
 
-The testers' scripts for the known bugs of `b081fdbd` are in `cases/` as they were written, but for comments, `cached-inputs-fit-the-servers-memory` and `many-quotas-let-servers-come-to-rest`.
+The testers' scripts for the known bugs of `b081fdbd` are in `cases/` as they were written, but for comments, `cached-inputs-fit-the-servers-memory`, `many-quotas-let-servers-come-to-rest`, and those above that now wait for a pause.
