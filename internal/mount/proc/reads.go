@@ -69,6 +69,11 @@ func (s Stack) TakesPages() bool {
 	return s.has(" filemap_read+") || s.has(" filemap_get_pages") || s.has(" filemap_splice_read") || s.has("generic_file_buffered_read")
 }
 
+// readsLocalFile reports whether the pages are seen to be those of a disk's filesystem. The lack of FUSE's frames proves nothing, since a tail call leaves none.
+func (s Stack) readsLocalFile() bool {
+	return !s.has(" fuse_") && slices.ContainsFunc([]string{" ext4_", " xfs_file_", " btrfs_file_"}, s.has)
+}
+
 // MayReadPagesOf is for a thread that sleeps in a read of some file's pages. A splice that the kernel serves unasked does not count.
 func (t Thread) MayReadPagesOf(call Call, inode uint64) bool {
 	if call.IsRead() {
@@ -211,9 +216,9 @@ func AwaitPageReaders(ctx context.Context, threads []Thread) (asleep []Thread, _
 	// One whose time stands still over several ticks has no processor, so its stack is true.
 	const starvedAfter = 25 * time.Millisecond
 	type watch struct {
-		since time.Time
-		ran   time.Duration
-		timer *userTimer
+		since      time.Time // for which it has had no processor
+		first, ran time.Duration
+		timer      *userTimer
 	}
 	watched := map[Thread]watch{}
 	defer func() {
@@ -237,14 +242,19 @@ func AwaitPageReaders(ctx context.Context, threads []Thread) (asleep []Thread, _
 		}
 		w, known := watched[t]
 		if !known {
-			watched[t] = watch{time.Now(), t.hasRun(), t.startUserTimer()}
+			ran := t.hasRun()
+			watched[t] = watch{time.Now(), ran, ran, t.startUserTimer()}
 			return false
 		}
-		if ran := t.hasRun(); ran != w.ran || time.Since(w.since) < starvedAfter {
-			return w.timer.hasFired() || ran-w.ran > time.Second
+		if ran := t.hasRun(); ran != w.ran {
+			w.since, w.ran = time.Now(), ran
+			watched[t] = w
+		}
+		if time.Since(w.since) < starvedAfter || w.timer.hasFired() {
+			return w.timer.hasFired() || w.ran-w.first > time.Second
 		}
 		stack := Stack(t.read("stack"))
-		return stack.has("+0x") && !stack.TakesPages() && t.hasRun() == w.ran
+		return stack.has("+0x") && (!stack.TakesPages() || stack.readsLocalFile()) && t.hasRun() == w.ran
 	}
 	threads = slices.Clone(threads)
 	for pause := firstPause; ; pause = min(2*pause, lastPause) {

@@ -41,3 +41,18 @@ func TestFilesShareOneSearchForTheirReaders(t *testing.T) {
 		t.Errorf("%d files took %d looks, and one took %d", files, Looks()-before-alone, alone)
 	}
 }
+
+func TestOnlyAnotherFilesystemsFramesExcuseAStarvedReader(t *testing.T) {
+	const taking = "[<0>] filemap_read+0x1f0/0x440\n"
+	for callers, want := range map[string]bool{
+		"[<0>] ext4_file_read_iter+0x5e/0x1a0\n[<0>] vfs_read+0x24c/0x380\n":            true,
+		"[<0>] xfs_file_buffered_read+0x4f/0xc0\n":                                      true,
+		"[<0>] vfs_read+0x24c/0x380\n":                                                  false,
+		"[<0>] ovl_read_iter+0x9d/0xe0\n":                                               false,
+		"[<0>] fuse_file_read_iter+0xd4/0x170\n[<0>] ext4_file_write_iter+0x5e/0x1a0\n": false,
+	} {
+		if got := Stack(taking + callers).readsLocalFile(); got != want {
+			t.Errorf("%q was taken for a local read: %v", callers, got)
+		}
+	}
+}
