@@ -92,3 +92,4 @@
 - [Open: a read into a map is lost if its caller is not seen](open-reads-into-maps-by-unseen-callers.md)
 - [Waiters for a dead node's mutex sleep for ever](open-waiters-for-a-dead-nodes-mutex-sleep-for-ever.md)
 - [A scanner with one thread, and a waker that is squashed](open-scanners-and-squashed-wakers.md)
+- [Open: a paused mount with hundreds of long writes is killed](open-a-paused-mount-with-many-writers-is-killed.md)
