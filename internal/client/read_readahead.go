@@ -36,6 +36,7 @@ type readAhead struct {
 	frontier   uint64  // how far that has been done
 	prefetches []*prefetch
 	shared     chunkID // the latest that startShared has asked for
+	reading    int     // how many reads are under way
 	idle       *time.Timer
 }
 
@@ -59,7 +60,7 @@ func (p *prefetch) cost() int64 { return int64(p.part.Length) }
 func (r *readAhead) advance(f *file, read reach) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.continues(read) {
+	if r.reading++; !r.continues(read) {
 		r.reset(f.client)
 		r.began, r.next = read.from, read.to
 		return
@@ -116,6 +117,9 @@ func (r *readAhead) continues(read reach) bool {
 func (r *readAhead) finish(read reach) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.reading--; len(r.prefetches) > 0 {
+		r.idle.Reset(aheadIdle)
+	}
 	for i, u := range slices.Backward(r.unread) {
 		if u.overlaps(read) {
 			r.unread = slices.Replace(r.unread, i, i+1, reach{u.from, read.from}, reach{read.to, u.to})
@@ -155,10 +159,18 @@ func (r *readAhead) start(f *file, extent *schema.Extent, end uint64, keep bool)
 		if len(r.prefetches) == maxPrefetches || !c.aheadRoom.TryAcquire(p.cost()) {
 			return false
 		}
+		ended := c.aheadPace.begin(p.cost())
+		if ended == nil {
+			c.aheadRoom.Release(p.cost())
+			return false
+		}
 		r.prefetches = append(r.prefetches, p)
-		c.spawn(func() { r.fetch(f, p, keep) })
+		c.spawn(func() {
+			defer ended()
+			r.fetch(f, p, keep)
+		})
 		if r.idle == nil {
-			r.idle = time.AfterFunc(aheadIdle, func() { r.stop(c) })
+			r.idle = time.AfterFunc(aheadIdle, func() { r.stopIfIdle(c) })
 		}
 		r.idle.Reset(aheadIdle)
 	}
@@ -248,6 +260,15 @@ func (r *readAhead) stop(c *Client) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.reset(c)
+}
+
+// stopIfIdle leaves it to the end of a read that is under way to set the timer again.
+func (r *readAhead) stopIfIdle(c *Client) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.reading == 0 {
+		r.reset(c)
+	}
 }
 
 func (r *readAhead) reset(c *Client) {

@@ -17,6 +17,7 @@
 - [A name was found after another node had renamed it](bug-a-pinned-name-outlasted-its-rename.md)
 - [A draft that had been published hid a later write](bug-a-published-draft-hid-a-later-write.md)
 - [A reader wasted a slow link](bug-a-reader-wasted-a-slow-link.md)
+- [Several readers collapsed a slow link](bug-several-readers-collapsed-a-slow-link.md)
 - [A removal detached too many mounts, or too few](bug-a-removed-directory-and-its-mounts.md)
 - [A rename detached what was mounted beneath a directory](bug-a-rename-detached-other-mounts.md)
 - [A watch of the top directory got names that no file has](bug-a-watch-of-the-root-got-false-names.md)
