@@ -19,4 +19,6 @@ So every recall of a map now has its pages reclaimed once, which spares those th
 
 That makes a turn of a map between two nodes slower: 84 ms against 71, and 120 against 78 if two processes share it, on a busy machine.
 Pages that two processes have mapped are never reclaimed, so each of their recalls searches. On a machine with a load of 60 to 150, `locked-mapping-loses-no-update` took 68 and 86 s before, and twice passed its limit of 100 s afterwards, with no verdict. It was not timed on an idle one.
+With 25 rounds, at a load of 200 and with 2,300 threads, it took 8 to 14 s at `b081fdbd`, 21 to 59 s with the search, and 10 s with only the search taken out. One search took 80 ms.
+A search now skips each process that has had no processor time since the last. That made it 52 ms there, and the case 16 s in one run. The rest is the price of not losing a stranger's bytes, and grows with a machine's busy threads.
 `/proc` shows no call of a thread that has a processor. Such a sender is missed, and its bytes are safe only because it fills its 1,024 pages before they are dropped, or sleeps and is seen.
