@@ -626,7 +626,7 @@ The reader, a model, wrote none of these changes. Its runs had two cores of a bu
 | `unfound-write.c` pauses until its task ends (`95866057`). | As strict. A task that took a short result used to end the case with no verdict. No case has a task that takes the result as it is ended. | |
 | `TestOnlyADirectoryWhoseSubdirectoriesKeepChangingIsNoLongerGranted` asks twice (`59f6d934`). | As strict. It still demands exact counts of recalls, and a refusal must now outlast two questions. It forgives one refused grant, which costs only a call. | |
 | The fuzzer of snapshots became `TestOutrageousRequestsSpoilNoSnapshot` (`31003bc0`). | **Looser.** It sends as many requests as the ten seeds did, but never new ones. | Thirty random seeds passed. It stays fixed, since a new seed can fail the checks for a change that is not at fault. |
-| `sim/compaction` went from 250 seeds to 60 (`13f9de01`). | **Looser,** as a smaller sample. Each seed is judged as before. | It stays, for the time that the checks take. The 250 had stood for five minutes. |
+| `sim/compaction` went from 250 seeds to 60 (`13f9de01`). | **Looser,** as a smaller sample. Each seed is judged as before. | Seeds 61 to 250 all passed by hand, in 850 s of CPU. The step stays at 60, for the time that the checks take. |
 
 The bound on snapshots in the simulation, the cases of a killed writer's offset, the sabotage's search and the mix `backups` [had been read](reviews.md) [already](#the-third-reading).
 
@@ -677,7 +677,7 @@ With the tables above, this names every existing test and case that has changed.
 | `TestSimulationMissesEachSafeguard`, for the block server's sync | It also takes the healer's complaint that no copy is sound (`9b28fcec`). A reader's or the scrubber's came first in only 1 schedule of 1,170, so the search could run out. | **Slightly looser:** it no longer shows that those two would notice. The new complaint is of the same loss, and the seeds and limits are unchanged. |
 | `TestOriginalsThatReturnAfterEmptyOrOlderDisksAreNotDoubted` and `TestARecallAndAShortWriteWaitForNoLongOnes`, which are new, and the tests of detours in `wire` | The first shares its set-up, and waits until both servers count as down. The others check more. | As strict, or stricter. |
 | `every-syncfs-hears-of-a-failure`, `overtaken-move-is-not-interrupted`, `sigterm-ends-a-close-in-any-thread`, `slow-names-a-path-in-a-snapshot`, `copy-that-an-outage-refused-fails-its-target`, `direct-read-into-a-map-survives-i386`, `killed-bystander-fails-no-write`, `syncfs-hears-of-a-loss-that-another-heard`, `ended-mount-spares-its-successors-placeholder` | They wait until a process that they pause has stopped (`freeze` in `cases/lib.sh` and `case.py`). With `SIGSTOP` made 150 ms late, the first seven had failed or could not run. None was seen to without that. | As strict. The outage is now sure to have begun, and no check or limit has changed. |
-| `TestCopiesShareOneDirectoryAndMerge`, and the two tests that use `ring` in `bench/peer_test.go` | One failed on a busy machine, since its inputs were not ready by the agreed start. On that error alone they begin again with a later start (`113eb568`). | As strict about results. They no longer bound the time of the set-up to 3 or 5 s, but to over a minute. |
+| `TestCopiesCheckEachOthersFiles`, `TestAnotherCopyFindsFilesThatOnlyTheirWriterCanSee`, `TestCopiesShareOneDirectoryAndMerge` | The first failed on a busy machine, since its inputs were not ready by the agreed start. On that error alone they begin again with a later start (`113eb568`). | As strict about results. They no longer bound the time of the set-up to 3 or 5 s, but to over a minute. |
 | `TestALookAtMapsIsGivenUpOnlyForAProcessThatMayHoldThem` | A new signature. | As strict. |
 | `idle-reader-fails-no-sync-of-a-map`, `TestCreateSucceedsWhereverAFlickeringLinkLeadsAndWhoeverMakesIt` | Unchanged. On busy cores the first gave [a false `EIO`](bugs/maps/bug-a-computing-stranger-failed-a-sync.md) twice, and the second [`ESTALE`](bugs/names/bug-a-lingering-link-failed-a-create.md) once. | Both were faults of the system. |
 | `read-into-a-map-is-kept-or-fails-its-sync` | Unchanged. [One cause](bugs/maps/bug-a-starved-look-for-aio-failed-a-sync.md) of its false `EIO` is fixed. | **It still fails** when three copies and seven other steps share five cores. The mount then dropped the pages of reads that still counted as under way, and why was not traced. |
