@@ -10,6 +10,7 @@
 - [A drain beside a dead server stopped all writes](bug-a-drain-stopped-all-writes.md)
 - [A drained metadata server was said to be catching up](bug-a-drained-server-was-catching-up.md)
 - [A full device stayed full](bug-a-full-device-stayed-full.md)
+- [The sabotage of a block server's sync was noticed only by chance](bug-a-sabotage-was-noticed-by-chance.md)
 - [A half-done truncation kept its space](bug-a-half-done-truncation-kept-its-space.md)
 - [After a hiccup, `status` had sound servers catching up](bug-a-hiccup-left-servers-catching-up.md)
 - [A killed repair left a file with another's bytes unlisted](bug-a-killed-repair-left-a-file-unlisted.md)
