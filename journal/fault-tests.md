@@ -682,4 +682,6 @@ With the tables above, this names every existing test and case that has changed.
 | `idle-reader-fails-no-sync-of-a-map`, `TestCreateSucceedsWhereverAFlickeringLinkLeadsAndWhoeverMakesIt` | Unchanged. On busy cores the first gave [a false `EIO`](bugs/maps/bug-a-computing-stranger-failed-a-sync.md) twice, and the second [`ESTALE`](bugs/names/bug-a-lingering-link-failed-a-create.md) once. | Both were faults of the system. |
 | `read-into-a-map-is-kept-or-fails-its-sync` | Unchanged. [One cause](bugs/maps/bug-a-starved-look-for-aio-failed-a-sync.md) of its false `EIO` is fixed. | **It still fails** when three copies and seven other steps share five cores. The mount then dropped the pages of reads that still counted as under way, and why was not traced. |
 
+The steps with real clusters were also repeated, seven to fourteen at once on five cores. Of 885 runs of cases 12 failed, and of 413 runs of tests 3. Those that are not above fit [slow searches of `/proc`](bugs/maps/open-searches-of-proc-are-slow-on-a-crowded-node.md), but for one that the tester's own harness caused.
+
 The testers' scripts for the known bugs of `b081fdbd` are in `cases/` as they were written, but for comments, `cached-inputs-fit-the-servers-memory`, `many-quotas-let-servers-come-to-rest`, and those above that now wait for a pause.

@@ -93,3 +93,7 @@
 - [Waiters for a dead node's mutex sleep for ever](open-waiters-for-a-dead-nodes-mutex-sleep-for-ever.md)
 - [A scanner with one thread, and a waker that is squashed](open-scanners-and-squashed-wakers.md)
 - [Open: a paused mount with hundreds of long writes is killed](open-a-paused-mount-with-many-writers-is-killed.md)
+
+## Open
+
+- [Searches of `/proc` are slow on a crowded node](open-searches-of-proc-are-slow-on-a-crowded-node.md)
