@@ -13,7 +13,8 @@
 | `aborted-mount-leaves-no-page-to-any-user` | In 1 run of 8, **old bytes were read after `umount -f`.** Six recalls had each given up after 4.6 s. |
 
 **Cause.** Dumps of the first show a write-back that reads the maps of every process, and one of the third shows the mount reading every descriptor. We infer that the kernel launders dirty pages one at a time, so that no two write-backs share a search. The last two were not traced.
+After an abort the mount finds its files' users by reading every descriptor, and the recall of a shared delegation waits only one lease for that. With those looks slowed, old bytes were sent in 2 runs of 2, and without that in none of 2.
 
-**No fix has been tried.** One to try is to write the dirty pages back in bulk before the invalidation, or to let one search serve a whole recall.
+**No fix has been tried.** One to try is to write the dirty pages back in bulk before the invalidation, or to let one search serve a whole recall. After an abort, a look at the openers first would narrow the window.
 
-**Test.** None shows it reliably. Those four cases are in the checks, and usually hold.
+**Test.** `aborted-mount-sends-no-old-input-on-a-crowded-node` shows the old bytes, with `strace` standing in for the crowd. None shows the stalls reliably. Those four cases are in the checks, and usually hold.
