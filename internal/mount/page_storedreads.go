@@ -32,6 +32,10 @@ func (fs *filesystem) storeRest(r *request, first readPart, into []byte, offset 
 	if !seen || read.Start != offset || read.Length() <= uint64(len(into)) || read.Overlaps() {
 		return len(into), nil, nil
 	}
+	// Older kernels do not pin this part's pages. After a fork, a store of the rest would give the caller a copy of one, perhaps huge, and the kernel would fill the other.
+	if fs.store(r, read.Targets(offset, into)) != nil {
+		return len(into), nil, nil
+	}
 	buffer := partBuffers.Get().(*[maxPartBytes]byte)
 	defer partBuffers.Put(buffer)
 	s, f := &storedRead{read, call, offset + uint64(len(into))}, first.file

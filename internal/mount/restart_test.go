@@ -236,6 +236,9 @@ func TestAStoppedMountStoresNoMoreOfARead(t *testing.T) {
 	var reading sync.WaitGroup
 	reading.Go(func() { _, _ = cache.Read(memory) }) // which the stop may cut short
 	clustertest.Eventually(t, "the read is being stored", func() bool { return memory[storedAt] != 0 })
+	if bytes.IndexByte(memory[:storedAt/2], 0) >= 0 {
+		t.Error("the rest of the call was stored before its first part, which a fork could then lose")
+	}
 	write(t, frame, []byte("unpublished"))
 	c.Pause("block1")
 	resume := sync.OnceFunc(func() { c.Resume("block1") })

@@ -42,6 +42,7 @@
 - [A long read beside a truncation had a length that the file never had](bug-a-long-read-beside-a-truncation-was-short.md)
 - [A stopped mount went on storing a read that had returned](bug-a-stopped-mount-stored-into-a-returned-read.md)
 - [A long read failed while another thread waited in mmap](bug-a-long-read-failed-beside-an-mmap.md)
+- [A long read left a byte unfilled beside a fork](bug-a-long-read-lost-a-byte-beside-a-fork.md)
 - [A starved bystander held up the recall of every input](bug-a-starved-bystander-held-up-every-input.md)
 
 ## Attempts that failed
