@@ -70,8 +70,9 @@ func (s Stack) TakesPages() bool {
 }
 
 // readsLocalFile reports whether the pages are seen to be those of a disk's filesystem. The lack of FUSE's frames proves nothing, since a tail call leaves none.
+// Nor do that filesystem's other frames, since the buffer may be a map of one of its files.
 func (s Stack) readsLocalFile() bool {
-	return !s.has(" fuse_") && slices.ContainsFunc([]string{" ext4_", " xfs_file_", " btrfs_file_"}, s.has)
+	return !s.has(" fuse_") && slices.ContainsFunc([]string{" ext4_file_read_iter", " xfs_file_read_iter", " xfs_file_buffered_read", " btrfs_file_read_iter"}, s.has)
 }
 
 // MayReadPagesOf is for a thread that sleeps in a read of some file's pages. A splice that the kernel serves unasked does not count.

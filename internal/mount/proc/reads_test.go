@@ -55,4 +55,7 @@ func TestOnlyAnotherFilesystemsFramesExcuseAStarvedReader(t *testing.T) {
 			t.Errorf("%q was taken for a local read: %v", callers, got)
 		}
 	}
+	if Stack("[<0>] ext4_page_mkwrite+0x7c/0x650\n[<0>] _copy_to_iter+0x7e/0x750\n" + taking + "[<0>] vfs_read+0x24c/0x380\n").readsLocalFile() {
+		t.Error("a read into a map of a local file was taken for a read of one")
+	}
 }
