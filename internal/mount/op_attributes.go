@@ -36,7 +36,7 @@ func (fs *filesystem) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *f
 		return fs.statVisited(v, &out.Attr)
 	}
 	r := fs.begin(cancel, &in.InHeader)
-	if err := fs.inner.await(&r); err != nil {
+	if err := fs.inner.admit(&r); err != nil {
 		return r.end(err)
 	}
 	fs.leases.Heard(r.thread())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -20,8 +21,8 @@ import (
 
 // innerMounts keeps the note of those paths.
 type innerMounts struct {
-	// barred is closed once the placeholders are on. It is nil if none are needed.
-	barred chan struct{}
+	// pending says that placeholders have yet to be put on. No attributes are lent meanwhile.
+	pending atomic.Bool
 
 	mu    sync.Mutex
 	noted []string
@@ -36,27 +37,13 @@ func lostInside(config Config) []string {
 	return slices.Compact(slices.Sorted(slices.Values(append(paths, config.Note.WasInside()...))))
 }
 
-// arePending reports whether placeholders have yet to be put on. No attributes are lent meanwhile, so every path begins with a request for the top's.
-func (m *innerMounts) arePending() bool {
-	select {
-	case <-m.barred:
-		return false
-	default:
-		return m.barred != nil
+// admit is for a request for attributes, with which every path begins while none are lent.
+// It fails as the dead mount did. To wait could hold the top's lock, as setxattr(2) does, which the look-ups of the paths need.
+func (m *innerMounts) admit(r *request) error {
+	if m.pending.Load() && r.thread().Leader() != proc.Thread(unix.Getpid()) {
+		return syscall.ENOTCONN
 	}
-}
-
-// await is for that request, which holds no lock.
-func (m *innerMounts) await(r *request) error {
-	if !m.arePending() || r.thread().Leader() == proc.Thread(unix.Getpid()) {
-		return nil
-	}
-	select {
-	case <-m.barred:
-		return nil
-	case <-r.ctx.Done():
-		return syscall.EINTR
-	}
+	return nil
 }
 
 // barInside lets callers in unless it fails, which it does only for want of servers.
@@ -77,9 +64,7 @@ func (fs *filesystem) barInside(paths []string) error {
 		}
 		return nil
 	})
-	if err == nil {
-		close(fs.inner.barred)
-	}
+	fs.inner.pending.Store(err != nil)
 	return err
 }
 

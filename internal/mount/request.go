@@ -86,7 +86,7 @@ func (fs *filesystem) seesOpener(r *request) bool {
 // prompt reports whether the reply may carry timeouts. The kernel counts them from
 // when it gets the reply, so one that was held up, as by a pause, would outlast its grant.
 func (r *request) prompt() bool {
-	return time.Since(r.ctx.began) < cache.Slack/5 && !r.fs.inner.arePending()
+	return time.Since(r.ctx.began) < cache.Slack/5 && !r.fs.inner.pending.Load()
 }
 
 // end finishes a request that changes nothing, and so can be made again after EINTR.

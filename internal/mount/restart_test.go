@@ -196,6 +196,15 @@ func TestARestartLeavesNoPathOfAnInnerMountBare(t *testing.T) {
 	put(t, scratch, "frame", nil)
 	endWatch := sync.OnceFunc(watchPlace(t, scratch+"/frame"))
 	defer endWatch()
+	var ended atomic.Bool
+	var labelling sync.WaitGroup
+	defer labelling.Wait()
+	defer ended.Store(true)
+	labelling.Go(func() { // which is checked under the top's lock
+		for ; !ended.Load(); time.Sleep(time.Millisecond) {
+			_ = unix.Removexattr(c.Mount(1), "user.label")
+		}
+	})
 	clustertest.Eventually(t, "the mount has noted them", func() bool {
 		notes, _ := filepath.Glob(mountpoint.NotesDir() + "/inside.*")
 		return slices.ContainsFunc(notes, func(note string) bool {

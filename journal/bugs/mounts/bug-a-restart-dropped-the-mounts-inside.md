@@ -7,7 +7,8 @@
 **Cause.** The kernel detaches a mount together with all that is on it. Linux 6.1 does so even sooner, at the first look-up of that name that fails.
 
 **Fix.** The next mount covers each such path with a dead placeholder, which gives `ENOTCONN` (`mount/place_inside.go`). It learns the paths from the kernel's table, and from a note that the last process kept, at most a second behind.
-Until the placeholders are on it lends no attributes, and keeps every other caller waiting at its check of the top directory, where that holds no lock.
+Until the placeholders are on it lends no attributes, and gives every other caller `ENOTCONN` at its check of the top directory, as the dead mount did.
+A first form kept them waiting there. A tester saw that `setxattr` makes that check under the directory's lock, which the mount's own look-ups need.
 
 To move the inner mounts would be better, but no path leads to them through a dead FUSE mount. The old process could keep descriptors of them for its guard, but they could then never be unmounted.
 
