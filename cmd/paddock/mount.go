@@ -125,7 +125,7 @@ func (m *mounter) run(ctx context.Context, point string) (err error) {
 		m.metrics.MustRegister(mount.Metrics()...)
 	}
 	err = mount.Run(ctx, c, mount.Config{Mountpoint: m.mountpoint, Source: m.source, Options: m.options, Note: m.note, Supervised: m.supervised,
-		RequestBytes: int64(m.memory) / requestShare, Ready: m.announce, Log: m.log})
+		WasBare: m.placeholder != nil, RequestBytes: int64(m.memory) / requestShare, Ready: m.announce, Log: m.log})
 	return errors.Join(err, m.leave(ctx, c, err), m.removePlaceholder(err))
 }
 

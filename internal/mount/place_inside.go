@@ -28,9 +28,9 @@ type innerMounts struct {
 	noted []string
 }
 
-// lostInside returns the paths that the mount which is to be replaced has or had mounts on.
+// lostInside returns the paths that the mount which is to be replaced has or had mounts on. It may itself have been inside another, and so have left only a placeholder.
 func lostInside(config Config) []string {
-	if !mountpoint.IsMounted(config.Mountpoint) {
+	if config.WasBare || mountpoint.IsBare(config.Mountpoint) {
 		return nil
 	}
 	_, paths := mountpoint.Inside(config.Mountpoint)

@@ -82,7 +82,10 @@ func (c *unendedCopy) wasReplaced() bool { return c.replaceable && c.program.Has
 // mayBeReplacedBy reports whether a closer that has the copier's number, and whose program has ended, may be another thread.
 // A copier that was killed has been counted among the process's dead threads by then, with all that it had sent.
 func (c *unendedCopy) mayBeReplacedBy(closer *proc.Caller) bool {
-	return c.replaceable && !closer.Thread.IsDying() && !closer.OthersWroteLess(c.sent)
+	if c.replaceable && closer.Thread.IsDying() { // as the next program is, if the descriptor was inherited
+		return closer.Thread.WroteLess(c.sent)
+	}
+	return c.replaceable && !closer.OthersWroteLess(c.sent)
 }
 
 // awaitsVerdict reports whether a close may still show that the copy is to be dropped.

@@ -93,11 +93,19 @@ func (c *Caller) OthersWroteLess(bytes uint64) bool {
 	if c.IsExecuting() || !c.Call().endsProgram() {
 		return false
 	}
-	own, ownErr := strconv.ParseUint(field(c.Thread.read("io"), "wchar"), 10, 64)
+	own, ownErr := bytesWritten(c.Thread.read("io"))
 	text, _ := os.ReadFile("/proc/" + strconv.Itoa(int(c.Process())) + "/io") // without which there is no number
-	all, allErr := strconv.ParseUint(field(text, "wchar"), 10, 64)
+	all, allErr := bytesWritten(text)
 	return ownErr == nil && allErr == nil && all-own < bytes
 }
+
+// WroteLess reports whether the thread is seen to have written fewer bytes than that. It must not be in execve(2).
+func (t Thread) WroteLess(bytes uint64) bool {
+	own, err := bytesWritten(t.read("io"))
+	return err == nil && own < bytes
+}
+
+func bytesWritten(io []byte) (uint64, error) { return strconv.ParseUint(field(io, "wchar"), 10, 64) }
 
 func (c Call) endsProgram() bool {
 	return c.Number == unix.SYS_EXIT_GROUP || c.Number == unix.SYS_EXECVE || c.Number == unix.SYS_EXECVEAT

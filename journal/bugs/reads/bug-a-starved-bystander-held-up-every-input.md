@@ -6,7 +6,7 @@
 
 **Cause.** A ring can read any file, so its process is a suspect for all. A recall waits until each suspect is seen outside a read of pages, and did not ask whose pages those were. It also trusted a thread's stack only if that had had no processor since the first look.
 
-**Fix.** A stack with the `read` of ext4, XFS or Btrfs, and no frame of FUSE, is not in a read of ours. A first form took any frame of theirs, which a tester saw would excuse a read of ours into a map of a local file. And a stack is true whenever its thread has stood still for 25 ms (`proc/reads.go`). The overwrite takes 0.2 s.
+**Fix.** A stack with the `read` of ext4, XFS or Btrfs, and no frame of FUSE, is not in a read of ours. A first form took any frame of theirs, which a tester saw would excuse a read of ours into a map of a local file (`starved-read-into-a-local-map-sees-one-state`). And a stack is true whenever its thread has stood still for 25 ms (`proc/reads.go`). The overwrite takes 0.2 s.
 
 **Test.** `TestOnlyAnotherFilesystemsFramesExcuseAStarvedReader` judges the stacks. Only the case, which needs a core to itself, covers the wait.
 
