@@ -13,3 +13,4 @@ Those two runs were not traced. The new case shows this cause at every run.
 **Test.** `TestAThreadThatWasRunningIsAReaderUntilItIsSeenElsewhere`, and the case `locked-stranger-fails-no-sync-of-a-map`, in which 5 syncs of 5 failed before the fix. That case is not in the checks, since it would slow the searches of the steps beside it.
 
 **What is left.** A stranger with unreadable maps still fails the sync if it is in a direct read, has a busy io_uring, or gets no processor for 0.25 s. So does one that computes where `perf_event_open` is refused.
+After the fix, `idle-reader-fails-no-sync-of-a-map` gave no `EIO` in about 100 runs on five cores. It gave one in 13 runs on a single core that it shared with another case, on a machine with 1,200 processes. That was not traced.
