@@ -516,6 +516,33 @@ func TestExactCopiesThatFollowEmptyOrOlderDisksTakeNoFile(t *testing.T) {
 	}
 }
 
+func TestADiskThatIsRefilledFromAnExactCopyDoesNotVouchForIt(t *testing.T) {
+	for _, end := range []string{"the copy's original returns", "the operator accepts the copy"} {
+		t.Run(end, func(t *testing.T) {
+			inFarm(t, 2, 2, func(f *farm) {
+				f.restartOn(1, "block1", "block2")
+				m := f.mount("mount1")
+				m.fill(2)
+				time.Sleep(5 * time.Second)
+				f.kill("block1")
+				f.startOn(2, map[string]*memdisk.Disk{"block1": memdisk.New(diskBytes), "block2": f.kill("block2")})
+				time.Sleep(2 * time.Minute)
+				if _, err := m.tryTake(); err == nil {
+					f.Fatal("an arena was lent with no original at hand")
+				}
+				if end == "the copy's original returns" {
+					f.restartOn(1, "block2")
+				} else {
+					f.expect(f.setState("block2", schema.Active), nil)
+				}
+				f.within(5*time.Second, "none stands in", func() bool { return !f.server("block1").StandIn && !f.server("block2").StandIn })
+				m.fill(1)
+				f.checkEveryCopy()
+			})
+		})
+	}
+}
+
 func TestExactCopiesOfAllDisksTakeNoFileUntilOneIsSure(t *testing.T) {
 	for _, end := range []string{"the originals return", "one original returns", "the operator accepts one"} {
 		t.Run(end, func(t *testing.T) {

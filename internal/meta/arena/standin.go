@@ -237,10 +237,11 @@ func (p *pass) acceptDisk(m member) error {
 	if !m.awaitsAcceptance() || p.unproved[m.name] || p.missing {
 		return nil
 	}
-	if m.isSwapped() && !slices.ContainsFunc(p.began, func(other member) bool { return other.available() && !other.standsIn() }) {
-		return nil
-	}
 	if slices.ContainsFunc(p.began, member.isSwapped) {
+		// A new disk may have been refilled from such a copy, and is then no surer than that.
+		if m.isOnOtherFile() && !slices.ContainsFunc(p.began, func(other member) bool { return other.available() && !other.standsIn() }) {
+			return nil
+		}
 		p.wantRescan() // for those that have waited for this one
 	}
 	return p.changeServer(m.name, func(s *schema.BlockServer) {
