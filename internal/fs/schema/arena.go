@@ -87,6 +87,8 @@ type BlockServer struct {
 	JudgedDomain string
 	// Level is the paddock.Level of the program that last registered.
 	Level int
+	// SawSwap says that a leader saw the first stand-in take the place of FormerDisk. If an older leader drops it, an older copy is only doubted less.
+	SawSwap bool
 }
 
 // A ServerState is what the operator wants of a block server.

@@ -130,8 +130,8 @@ func (z *Arena) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendString(o, z.Addr)
 	o = msgp.AppendString(o, z.Domain)
 	o = msgp.AppendUint8(o, uint8(z.State))
@@ -158,6 +158,7 @@ func (z *BlockServer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Suspect)
 	o = msgp.AppendString(o, z.JudgedDomain)
 	o = msgp.AppendInt(o, z.Level)
+	o = msgp.AppendBool(o, z.SawSwap)
 	return
 }
 
@@ -350,6 +351,14 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SawSwap, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SawSwap")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -364,7 +373,7 @@ func (z *BlockServer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockServer) Msgsize() (s int) {
-	s = 3 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.MountRoot) + msgp.Uint64Size + z.ChangedFrom.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.JudgedDomain) + msgp.IntSize
+	s = 3 + msgp.StringPrefixSize + len(z.Addr) + msgp.StringPrefixSize + len(z.Domain) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.MountPoint) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.MountRoot) + msgp.Uint64Size + z.ChangedFrom.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.JudgedDomain) + msgp.IntSize + msgp.BoolSize
 	return
 }
 

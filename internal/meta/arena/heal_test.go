@@ -543,6 +543,48 @@ func TestADiskThatIsRefilledFromAnExactCopyDoesNotVouchForIt(t *testing.T) {
 	}
 }
 
+func TestOlderCopiesThatLackNoFileAreDoubtedUnlessTheLeaderIsNew(t *testing.T) {
+	for _, end := range []string{"the originals return", "the operator accepts one", "the leader was new"} {
+		t.Run(end, func(t *testing.T) {
+			inFarm(t, 2, 2, func(f *farm) {
+				f.restartOn(1, "block1", "block2")
+				m := f.mount("mount1")
+				m.fill(1)
+				time.Sleep(5 * time.Second)
+				copies, originals, kept := map[string]*memdisk.Disk{}, map[string]*memdisk.Disk{}, len(f.pieces)
+				for name, disk := range f.disks {
+					copies[name] = disk.Clone()
+				}
+				m.fill(1)
+				f.pieces = f.pieces[:kept] // as if that file had been deleted
+				time.Sleep(5 * time.Second)
+				for name := range copies {
+					originals[name] = f.kill(name)
+				}
+				if end == "the leader was new" {
+					f.restartMeta()
+				}
+				f.startOn(2, copies)
+				time.Sleep(2 * time.Minute)
+				if _, err := m.tryTake(); (err == nil) != (end == "the leader was new") {
+					f.Fatalf("asking for an arena on the copies gave %v", err)
+				}
+				switch end {
+				case "the originals return":
+					f.kill("block1")
+					f.kill("block2")
+					f.startOn(1, originals)
+				case "the operator accepts one":
+					f.expect(f.setState("block1", schema.Active), nil)
+				}
+				f.within(5*time.Second, "none stands in", func() bool { return !f.server("block1").StandIn && !f.server("block2").StandIn })
+				m.fill(1)
+				f.checkEveryCopy()
+			})
+		})
+	}
+}
+
 func TestExactCopiesOfAllDisksTakeNoFileUntilOneIsSure(t *testing.T) {
 	for _, end := range []string{"the originals return", "one original returns", "the operator accepts one"} {
 		t.Run(end, func(t *testing.T) {

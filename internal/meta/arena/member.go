@@ -34,7 +34,7 @@ type member struct {
 	firstToken paddock.Token
 	// uncheckedBoot is a run that may be on a copy of its disk from the last second: see lastwrites.go.
 	uncheckedBoot uint64
-	// swappedBoot is a run that began on a copy of the file that the last one had, and in its place: see standin.go.
+	// swappedBoot is a run that began in the place of the last accepted file: see standin.go.
 	swappedBoot uint64
 	// debt is what its refill needs: see refill.go.
 	debt debt

@@ -39,14 +39,14 @@ func (m member) isBareCopy() bool { return m.isOnOtherFile() && m.isBare() }
 // isOnOtherFile reports whether the server's file is not the last that was accepted.
 func (m member) isOnOtherFile() bool { return m.record.File != 0 && m.said.File != m.record.File }
 
-// isSwapped reports whether a leader has seen a copy that lacks nothing take the place of the server's file.
+// isSwapped reports whether a leader has seen a copy take the place of the server's file. It may lack nothing that files still have.
 // The original may come back, so the copy is accepted only beside a server that is sure, or on the operator's word.
 func (m member) isSwapped() bool {
 	if !m.isOnOtherFile() {
 		return false
 	}
 	if s := m.record; s.StandIn { // which goes on describing the original
-		return s.FormerDisk == m.said.Disk && s.FormerTally <= m.said.FirstTally && s.MountPoint == m.said.MountPoint && s.MountRoot == m.said.MountRoot
+		return s.FormerDisk == m.said.Disk && (s.SawSwap || s.FormerTally <= m.said.FirstTally) && s.MountPoint == m.said.MountPoint && s.MountRoot == m.said.MountRoot
 	}
 	return m.sameDisk() && m.swappedBoot == m.said.Boot
 }
@@ -54,7 +54,7 @@ func (m member) isSwapped() bool {
 // noteRun is given the description that the server's present one has replaced. A copy elsewhere has been moved on purpose.
 func (m *member) noteRun(last block.Description) {
 	isInPlace := last.Path == m.said.Path && last.MountPoint == m.said.MountPoint && last.MountRoot == m.said.MountRoot
-	if last.Boot != 0 && isInPlace && (last.File == m.record.File || m.swappedBoot == last.Boot) && m.sameDisk() && !m.wentBack() && !m.record.StandIn {
+	if last.Boot != 0 && isInPlace && (last.File == m.record.File || m.swappedBoot == last.Boot) && !m.record.StandIn {
 		m.swappedBoot = m.said.Boot
 	}
 }
@@ -103,6 +103,7 @@ func (m member) noteDisk(s *schema.BlockServer) {
 		s.Suspect = s.Suspect || m.behind() // its copies may have yet to be judged
 	case m.standsIn() && !s.StandIn:
 		s.FormerDisk, s.FormerTally, s.ReplacedAt, s.StandIn = s.Disk, s.Tally, time.Now().Unix(), true
+		s.SawSwap = m.swappedBoot == m.said.Boot
 	case m.standsIn() && !m.sameDisk():
 		s.ReplacedAt = time.Now().Unix()
 	}

@@ -29,6 +29,7 @@
 - [Compaction moved kept room to where it was of no use](bug-compaction-moved-kept-room-to-one-server.md)
 - [Copies that were rotten in different places failed a read](bug-copies-that-were-rotten-apart-failed-a-read.md)
 - [Exact copies were accepted after empty disks](bug-exact-copies-after-empty-disks-were-accepted.md)
+- [Disks that were all in doubt vouched for each other](bug-doubted-disks-vouched-for-each-other.md)
 - [A slow server held up its own drain](bug-a-slow-server-held-up-its-drain.md)
 - [`status` blamed servers that were up](bug-status-blamed-servers-that-were-up.md)
 - [Exact copies in the place of all disks took the only copies of new files](bug-exact-copies-in-place-took-the-only-copies.md)
