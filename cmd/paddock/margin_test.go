@@ -69,6 +69,17 @@ func TestNoWitnessIsSafeToStopBesideServersWhoseSeatsCanOnlyBeGuessed(t *testing
 	}
 }
 
+func TestTheLastRouteToABlockServerIsNeededThoughNoWitnessIs(t *testing.T) {
+	metas, blocks := strings.Fields("meta1 meta2 meta3 meta4 meta5"), []string{"block1", "block2", "block3"}
+	s := surveyed(metas, blocks, nil, nil)
+	for _, name := range metas[:4] {
+		s.views[name].Detoured = blocks[:1]
+	}
+	if m := s.marginWith(&arena.Margin{Failures: 1, SafeToStop: blocks}); !slices.Equal(m.Needed, metas[4:]) {
+		t.Errorf("%v are called needed", m.Needed)
+	}
+}
+
 func TestTheMarginCountsAWitnessOnlyWhileSomeServerHasARouteToIt(t *testing.T) {
 	metas, blocks := []string{"meta1", "meta2", "meta3"}, []string{"block1", "block2", "block3"}
 	for cutOff, want := range map[string]string{

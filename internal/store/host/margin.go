@@ -199,15 +199,19 @@ func able(voters []string, outlasted map[string]int, losses int) (count int) {
 	return count
 }
 
-// Needs reports whether some partition may lack its majority without the server at that address, and has any use for it.
+// Needs reports whether some partition may lack its majority without the server at that address, and has any use for it, or whether the others' last route to a block server goes through it.
 // A server that is catching up may be about to join any partition, and the majority that it then raises needs it.
 func (m *Margin) Needs(addr string) bool {
 	remains := func(other string) bool { return other != addr && m.has(other) }
 	var affected []string
 	for other, view := range m.views {
+		now, then := m.reachedBy(view, m.has, 0), m.reachedBy(view, remains, 0)
+		if slices.ContainsFunc(view.Detoured, func(block string) bool { return block != addr && now(block) && !then(block) }) {
+			return true // no leader of partition 0 could lend its arenas
+		}
 		// One that awaits no witness may be attesting, though the seats that were assumed for it could not.
 		attests := view.Seats.Attest(m.has) || m.current[view.MemberAt(other).Name] == other
-		if other == addr || attests && !view.Seats.Attest(m.reachedBy(view, remains, 0)) {
+		if other == addr || attests && !view.Seats.Attest(then) {
 			affected = append(affected, view.MemberAt(other).Name)
 		}
 	}
