@@ -108,3 +108,7 @@
 - [Open: long writes whose call the mount cannot read](open-long-writes-by-unseen-callers.md)
 - [A write landed inside a dying writer's call](open-a-write-lands-inside-a-dying-writers-call.md)
 - [Two nodes' long writes waited for each other's room](bug-crossed-writes-waited-for-each-others-room.md)
+
+## Open
+
+- [Open: busy servers grant reservations beyond a quota](open-busy-servers-grant-reservations-beyond-a-quota.md)
