@@ -129,7 +129,7 @@ func blockDomainProblems(fleet *arena.Status, servers []serverStatus) (problems 
 	} else if onlyStandIns && len(writable) > 0 {
 		problems = append(problems, "No file can be written: every block server that has room is on a new or old disk, which lacks what its last one held, "+
 			`or has restarted and waits for every partition to have a leader. If their disks were not mounted, stop them and mount those. If disks were mounted over their data, stop them and move the data onto those. `+
-			`If copies of their data were put in its place on purpose, accept one with "paddock block drain --undo". If the disks are gone for good, run "paddock fsck --repair".`)
+			`If the disks are gone for good, run "paddock fsck --repair". If copies of their data, exact or older, were put in its place on purpose, also name a server that has such a copy to "paddock block drain --undo".`)
 	}
 	if fleet.HostsShared && !isOnOneLoopbackAddress(servers) {
 		problems = append(problems, fmt.Sprintf("The block servers are on too few hosts to keep %d copies apart, so one host may take every copy of a file with it. "+
