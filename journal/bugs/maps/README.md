@@ -97,3 +97,4 @@
 ## Open
 
 - [Searches of `/proc` are slow on a crowded node](open-searches-of-proc-are-slow-on-a-crowded-node.md)
+- [Open: a killed mount does not end beside a read into its own map](open-a-killed-mount-does-not-end-beside-a-read-into-a-map.md)
