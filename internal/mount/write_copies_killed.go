@@ -83,7 +83,7 @@ func (c *unendedCopy) wasReplaced() bool { return c.replaceable && c.program.Has
 // A copier that was killed has been counted among the process's dead threads by then, with all that it had sent.
 func (c *unendedCopy) mayBeReplacedBy(closer *proc.Caller) bool {
 	if c.replaceable && closer.Thread.IsDying() { // as the next program is, if the descriptor was inherited
-		return closer.Thread.WroteLess(c.sent)
+		return closer.Thread.WroteLess(max(c.sent, 1)) // sent lacks the step under way
 	}
 	return c.replaceable && !closer.OthersWroteLess(c.sent)
 }
