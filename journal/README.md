@@ -23,7 +23,7 @@ Each decision has one file, with the problem, the options and their numbers, the
 ## Records
 
 - **Bugs.** Each since `f7c9a75` has a file, in the folder of its area: [backup](bugs/backup/), [blocks](bugs/blocks/), [fences](bugs/fences/), [gateways](bugs/gateways/), [locks](bugs/locks/), [maps](bugs/maps/), [mounts](bugs/mounts/), [names](bugs/names/), [permissions](bugs/permissions/), [reads](bugs/reads/), [security](bugs/security/), [store](bugs/store/), [trash](bugs/trash/), [writes](bugs/writes/). [The earlier ones](bugs/before-f7c9a75.md) share a file. A name that begins with `open-` was open when it was written, and [the README](../README.md#known-issues) says what is open now.
-- **Runs of older commits:** [the torture](runs/torture.md), [the simulation](runs/simulation.md), [beside MooseFS](runs/benchmarks.md), [separate machines](runs/farm.md), [twenty machines](runs/small-farm.md), [the whole farm, and where its time goes](runs/whole-farm.md), [a farm that is hurt at its peak](runs/hurt-farm.md), [older kernels](runs/kernels.md), [the audit](runs/audit.md), [every case at the end of format 6](runs/cases-of-format-6.md).
+- **Runs of older commits:** [the torture](runs/torture.md), [the simulation](runs/simulation.md), [beside MooseFS](runs/benchmarks.md), [separate machines](runs/farm.md), [twenty machines](runs/small-farm.md), [the whole farm, and where its time goes](runs/whole-farm.md), [a farm that is hurt at its peak](runs/hurt-farm.md), [older kernels](runs/kernels.md), [the audit](runs/audit.md), [every case at the end of format 6](runs/cases-of-format-6.md), [and near the end of level 2](runs/cases-of-level-2.md).
 - [A trial of the manual](runs/newcomer.md) has where a new reader was stuck, and what that changed.
 - [recorder-runs.md](recorder-runs.md) has the runs of format 6 under an independent recorder, and [runs/promises.md](runs/promises.md) its verdict on each promise.
 - [An outside trial](runs/outside-trial.md) has what a user and operator could break in snapshots, quotas, upgrades, healing and the caches.

@@ -58,6 +58,7 @@ After the fixes of backlogs, healing, quotas and the mount's memory, the main jo
 | [Long reads](bugs/reads/bug-a-long-read-beside-a-truncation-was-short.md) | Each byte after the first megabyte is copied twice more: one call of 64 MiB took 85 ms against 70. Each direct read of over 256 KiB looks at its call in `/proc`. It is stored [in steps of 64 KiB](bugs/reads/bug-a-stopped-mount-stored-into-a-returned-read.md), with a poll of the device for each, which was not timed. A mount's stop can wait 2 s for a step. |
 | [A stranger's message into a map](bugs/maps/bug-a-message-into-a-map-was-lost.md) | Every recall of a map reclaims its pages. `locked-mapping-loses-no-update` took 68 and 86 s on a busy machine, and then passed its limit of 100 s there. The search for senders is the cause: at a load of 200, its 25 rounds took 8 to 14 s at `b081fdbd`, 21 to 59 s with the search, and 10 s without. Since idle processes are skipped they took 16 s, in one run. It was not timed on an idle machine. |
 | Read-ahead on a slow link | A prefetch that takes over a second, as beside a slow block server or in an outage, shortens the read-ahead of all that mount's readers until some have been quick. |
+| [A long read beside a fork](bugs/reads/bug-a-long-read-lost-a-byte-beside-a-fork.md) | Its first megabyte is copied to the caller once more. That was not timed. |
 | The mount's memory | A read or write beyond the mount's share waits for those ahead of it, and its patience begins with its turn. A part of a call is a page shorter. Each file [whose recall waits](bugs/writes/bug-crossed-writes-waited-for-each-others-room.md) can take a megabyte beyond that share. A write that waits in a pipe takes up to 1 MB of the kernel's memory, which `--memory` does not count. [Short calls](bugs/mounts/bug-short-calls-queued-behind-long-ones.md) let reads and writes each take an eighth more than their share. |
 | [Mounts inside a mount](bugs/mounts/bug-a-restart-dropped-the-mounts-inside.md) | Each mount polls the table of mounts once a second, and reads it if it has changed or anything is mounted inside. After a restart, such a path gives errors until it is unmounted. |
 | Writes through io_uring | While a ring writes a file, each request of that mount takes two or three more system calls. That was not timed. |
@@ -75,7 +76,7 @@ After the fixes of backlogs, healing, quotas and the mount's memory, the main jo
 | Restores of the trash | A tree in which a directory was ever renamed takes one more walk, and up to six while that goes on. A directory's rename writes one more key. |
 | Healing | During a long drain or refill, the leader of partition 0 plans again every 5 s, for a tenth of the time at most. |
 | Reservations | While any exists, a raw device keeps a 32nd of itself as slack, up to 1 GiB, and `scrub --repack` leaves well-packed pieces alone on nearly full servers. |
-| Exact copies of all block disks | Writes stop until the operator accepts one. So they do for originals that return after the upgrade, if `b081fdbd` had run on empty or older disks. |
+| Exact or older copies of all block disks | Writes stop until the operator accepts one, even after a repair. So they do for originals that return after the upgrade, if `b081fdbd` had run on empty or older disks. |
 | Room for replicas | A drain or rebuild that would just have fitted is refused, or waits. |
 | A server's memory | It collects garbage more often near twice `--memory`, and grants less once a quarter is used. Neither was timed. |
 

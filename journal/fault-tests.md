@@ -681,6 +681,10 @@ With the tables above, this names every existing test and case that has changed.
 | `TestALookAtMapsIsGivenUpOnlyForAProcessThatMayHoldThem` | A new signature. | As strict. |
 | `idle-reader-fails-no-sync-of-a-map`, `TestCreateSucceedsWhereverAFlickeringLinkLeadsAndWhoeverMakesIt` | Unchanged. On busy cores the first gave [a false `EIO`](bugs/maps/bug-a-computing-stranger-failed-a-sync.md) twice, and the second [`ESTALE`](bugs/names/bug-a-lingering-link-failed-a-create.md) once. | Both were faults of the system. |
 | `read-into-a-map-is-kept-or-fails-its-sync` | Unchanged. [One cause](bugs/maps/bug-a-starved-look-for-aio-failed-a-sync.md) of its false `EIO` is fixed. | **It still fails** when three copies and seven other steps share five cores. The mount then dropped the pages of reads that still counted as under way, and why was not traced. |
+| `TestARestartLeavesNoPathOfAnInnerMountBare`, `TestAStoppedMountStoresNoMoreOfARead`, `TestOnlyAnotherFilesystemsFramesExcuseAStarvedReader`, which are new | Each has one more check, for a bug that a tester found in its fix. | Only lines were added. |
+| The tests of `kv` and `client/data` | They keep to one thread under the race detector, and run again without it, as other packages on virtual time do (`ec13222d`). | No assertion changed. |
+
+The scenarios of `internal/lab/sim` were repeated 8,260 times in all after `partitionsLedApart` was mended, and 2,250 new schedules were run. None failed. The other packages on virtual time had about 480,000 runs of single tests, most of them cheap ones, and no failure but seven that the repeating itself caused.
 
 The steps with real clusters were also repeated, seven to fourteen at once on five cores. Of 885 runs of cases 12 failed, and of 413 runs of tests 3. Those that are not above fit [slow searches of `/proc`](bugs/maps/open-searches-of-proc-are-slow-on-a-crowded-node.md), but for one that the tester's own harness caused.
 

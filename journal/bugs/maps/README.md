@@ -98,3 +98,4 @@
 
 - [Searches of `/proc` are slow on a crowded node](open-searches-of-proc-are-slow-on-a-crowded-node.md)
 - [Open: a killed mount does not end beside a read into its own map](open-a-killed-mount-does-not-end-beside-a-read-into-a-map.md)
+- [Many crossed direct reads into maps stall, and fail](open-many-crossed-reads-into-maps-stall.md)

@@ -52,3 +52,4 @@
 ## Open
 
 - [A new input's reads ask for its attributes](open-a-new-input-asks-for-its-attributes.md)
+- [A long read waits for the whole of a long write on its own node](open-a-long-read-waits-for-a-long-write.md)
