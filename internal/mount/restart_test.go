@@ -163,7 +163,8 @@ func TestStoppingAMountKeepsEveryStoreThatDidNotFault(t *testing.T) {
 			defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 			defer func() { recover() }()
 			for {
-				atomic.StoreUint64((*uint64)(unsafe.Pointer(&pages[0])), stored.Load()+1)
+				// The race detector would make an atomic store in its own code, where a fault cannot be recovered.
+				*(*uint64)(unsafe.Pointer(&pages[0])) = stored.Load() + 1
 				stored.Add(1)
 			}
 		})
