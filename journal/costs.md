@@ -32,6 +32,9 @@ After the fixes of backlogs, healing, quotas and the mount's memory, the main jo
 | Its slowest 1%, ms | 105, 97, 94 | 80, 77, 80 | |
 | Stolen processor time, s | 1, 5, 1 | 1, 4, 1 | |
 
+At `478f067c` the main job made 2,050, 1,826, 2,252 and 2,435 files a second, while the host withheld 23, 64, 2 and 0 s of processor time. In turn with those, `b081fdbd` made 1,595, 1,851, 1,846 and 2,066, with 15, 28, 16 and 1 s withheld.
+Only the last pair is a fair one, and its ratio is 1.18 too. An earlier set of runs had 59 to 271 s withheld from each, and shows nothing.
+
 | Fix | Cost |
 |---|---|
 | [Listing after the fence](decisions/listing-after-the-fence.md) | A fence whose mount was writing takes one more transaction in partition 0, and a read in each partition. The rename of a directory above its files waits for the listing, which took 1.2 s after 80 deaths with 200 outputs each. |

@@ -682,6 +682,7 @@ With the tables above, this names every existing test and case that has changed.
 | `idle-reader-fails-no-sync-of-a-map`, `TestCreateSucceedsWhereverAFlickeringLinkLeadsAndWhoeverMakesIt` | Unchanged. On busy cores the first gave [a false `EIO`](bugs/maps/bug-a-computing-stranger-failed-a-sync.md) twice, and the second [`ESTALE`](bugs/names/bug-a-lingering-link-failed-a-create.md) once. | Both were faults of the system. |
 | `read-into-a-map-is-kept-or-fails-its-sync` | Unchanged. [One cause](bugs/maps/bug-a-starved-look-for-aio-failed-a-sync.md) of its false `EIO` is fixed. | **It still fails** when three copies and seven other steps share five cores. The mount then dropped the pages of reads that still counted as under way, and why was not traced. |
 | `TestARestartLeavesNoPathOfAnInnerMountBare`, `TestAStoppedMountStoresNoMoreOfARead`, `TestOnlyAnotherFilesystemsFramesExcuseAStarvedReader`, which are new | Each has one more check, for a bug that a tester found in its fix. | Only lines were added. |
+| `TestStoppingAMountKeepsEveryStoreThatDidNotFault` | Its process crashed in the checks at `478f067c`. The race detector probes the address of an atomic store and then makes it in its own code, where Go cannot recover a fault. A small program crashed so at once, and took 2,000 faults with a plain store, which the test now makes. | As strict, by a second reader. No other test makes an atomic store to a map. |
 | The tests of `kv` and `client/data` | They keep to one thread under the race detector, and run again without it, as other packages on virtual time do (`ec13222d`). | No assertion changed. |
 
 The scenarios of `internal/lab/sim` were repeated 8,260 times in all after `partitionsLedApart` was mended, and 2,250 new schedules were run. None failed. The other packages on virtual time had about 480,000 runs of single tests, most of them cheap ones, and no failure but seven that the repeating itself caused.
